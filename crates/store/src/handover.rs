@@ -188,21 +188,12 @@ async fn find_fitter_voter(
 
 /// A `peer` that cannot report its links is assumed to have the same as the leader.
 async fn fetch_fitness(node: &Node, peer: u8, leader_links: LinkReport) -> Option<Fitness> {
-    let (fitness, links) = if node.links.has_protocol_4(peer) {
-        let timeout = CHECK_INTERVAL + Duration::from_millis(leader_links.quorum_round_trip_ms);
-        let (fitness, links) = tokio::join!(
-            node.links.call::<Fitness>(peer, Request::Fitness, timeout),
-            node.links.call(peer, Request::LinkReport, timeout)
-        );
-        (fitness.ok()?, links.unwrap_or(leader_links))
-    } else {
-        // An earlier release is preferred only to a leader whose disk has stalled.
-        let assumed = Fitness {
-            has_working_disk: true,
-            ..Fitness::default()
-        };
-        (assumed, leader_links)
-    };
+    let timeout = CHECK_INTERVAL + Duration::from_millis(leader_links.quorum_round_trip_ms);
+    let (fitness, links) = tokio::join!(
+        node.links.call::<Fitness>(peer, Request::Fitness, timeout),
+        node.links.call(peer, Request::LinkReport, timeout)
+    );
+    let (fitness, links) = (fitness.ok()?, links.unwrap_or(leader_links));
     // The margin keeps leadership in place while all round trips are near the limit.
     Some(fitness.with_links(links, MAX_QUORUM_ROUND_TRIP_MS / 2))
 }

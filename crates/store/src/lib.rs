@@ -44,7 +44,6 @@ mod rescoring;
 mod retokenization;
 mod scorer_agreement;
 mod sibling_clocks;
-mod sibling_releases;
 mod status;
 mod storage;
 mod store;

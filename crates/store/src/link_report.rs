@@ -24,7 +24,7 @@ pub(crate) struct LinkReport {
 impl LinkReport {
     pub(crate) async fn measure(node: &Node) -> Self {
         let started_at = Instant::now();
-        // Every release responds to this request, and without using its disk.
+        // A node responds to this request without using its disk.
         let send_ping =
             |&peer| (node.links).call::<ScorerSettings>(peer, Request::GetScorer, MAX_ROUND_TRIP);
         let responses = FuturesUnordered::from_iter(node.group.iter().map(send_ping))

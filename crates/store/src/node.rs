@@ -55,7 +55,6 @@ pub(crate) struct Node {
     pub are_levels_withheld: AtomicBool,
     /// See [`crate::Store::take_equivalents_scan_request`].
     pub is_equivalents_scan_requested: AtomicBool,
-    pub sibling_releases: crate::sibling_releases::SiblingReleases,
     pub relay_check: RwLock<crate::handover::RelayCheck>,
     pub expiry_check: ExpiryCheck,
     pub unix_clock: RwLock<UnixClock>,

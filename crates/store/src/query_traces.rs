@@ -18,13 +18,10 @@ impl Store {
     }
 
     /// Returns the number of each of the member's nodes with its traces of `query_id`, or with `None` if it
-    /// did not answer or runs release 0.3.0.
+    /// did not answer.
     pub async fn fetch_query_traces(&self, query_id: [u8; 16]) -> Vec<(u8, Option<Vec<u8>>)> {
         let node = &self.inner.node;
         let calls = node.group.iter().map(|&peer| async move {
-            if peer != node.number && !node.links.is_peer_upgraded(peer) {
-                return (peer, None);
-            }
             let reply = node
                 .links
                 .call(peer, Request::QueryTraces(query_id), FETCH_TIMEOUT);

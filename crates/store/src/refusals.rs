@@ -234,11 +234,10 @@ async fn collect_sweep(node: &Node, request_index: u64) {
     records.collected.send_replace((request_index, refusals));
 }
 
-/// Returns `None` if a node that scored a part has restarted, is silent, or runs release 0.4.0.
+/// Returns `None` if a node that scored a part has restarted or is silent.
 async fn fetch_whole_sweep(node: &Node, request_index: u64) -> Option<SweepRefusals> {
     let peers = node.links.list_connected_peers().into_iter();
-    let nodes = peers.filter(|&peer| node.links.has_protocol_4(peer));
-    let calls = nodes.chain([node.number]).map(|peer| {
+    let calls = peers.chain([node.number]).map(|peer| {
         let request = Request::SweepRefusals { request_index };
         node.links
             .call::<SweepRefusals>(peer, request, POLL_TIMEOUT)

@@ -10,7 +10,6 @@ use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::report::StoredReport;
-use crate::sibling_releases::are_all_siblings_upgraded;
 use crate::storage::schema::NORMALIZATION_KEY;
 use crate::storage::state::State;
 use crate::store::Store;
@@ -63,12 +62,6 @@ impl Store {
             self.write_without_gate(operations).await?;
         }
         Ok(())
-    }
-
-    /// Returns whether a sibling may run a release that saves only the reported form of an
-    /// identifier, for which a report with [other forms](nilhaven_identifier::add_equivalents) has other content.
-    pub fn has_sibling_without_equivalents(&self) -> bool {
-        !are_all_siblings_upgraded(&self.inner.node)
     }
 
     /// Makes [`Store::take_equivalents_scan_request`] return `true` on the leader.

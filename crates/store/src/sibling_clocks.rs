@@ -13,7 +13,7 @@ pub type ClockSource = Arc<dyn Fn() -> Vec<u8> + Send + Sync>;
 
 /// The result of [`Store::fetch_sibling_clocks`].
 pub struct SiblingClocks {
-    /// One for each sibling that answered. It is empty for a node of release 0.3.0.
+    /// One for each sibling that answered.
     pub clocks: Vec<Vec<u8>>,
     /// Whether every node answered, or a majority of a working group, which includes a good disk.
     pub is_complete: bool,
@@ -31,9 +31,6 @@ impl Store {
         let has_lease = node.has_lease();
         let peers = node.links.list_connected_peers().into_iter();
         let calls = peers.map(|peer| async move {
-            if !node.links.is_peer_upgraded(peer) {
-                return Some(Vec::new());
-            }
             let reply = node.links.call(peer, Request::Clock, FETCH_TIMEOUT);
             reply.await.ok().flatten()
         });

@@ -36,7 +36,6 @@ use crate::report::{
     validate_report_id,
 };
 use crate::rescoring::ScoringService;
-use crate::sibling_releases::{SiblingReleases, track_sibling_releases};
 use crate::status::StoreStatus;
 use crate::storage::directory::DataDirectory;
 use crate::storage::state::State;
@@ -136,7 +135,6 @@ impl Store {
         let node = Arc::new(Node {
             number,
             api_tokens: TokenCache::new(options.token_timeout_ms, group.len()),
-            sibling_releases: SiblingReleases::load(&directory, group.iter().copied()),
             group,
             options,
             directory: Arc::new(directory),
@@ -165,10 +163,6 @@ impl Store {
         spawn_task(
             &node,
             |node| async move { node.links.run_keep_alive().await },
-        );
-        spawn_task(
-            &node,
-            |node| async move { track_sibling_releases(&node).await },
         );
         spawn_task(&node, |node| async move { exchange_tokens(&node).await });
         spawn_task(&node, |node| async move { detect_pauses(&node).await });

@@ -34,7 +34,6 @@ impl Node {
         allowance: Allowance,
         path: WritePath,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let reported_counts = Vec::from_iter(reports.iter().map(|report| report.identifiers.len()));
         for report in &mut reports {
             add_equivalents(&mut report.identifiers);
         }
@@ -45,14 +44,7 @@ impl Node {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
             content: report,
         });
-        let mut reports = Vec::from_iter(reports);
-        // This follows the tokenization, so that the write ends before `complete_equivalents` scans.
-        if self.store.has_sibling_without_equivalents() {
-            for (report, count) in reports.iter_mut().zip(reported_counts) {
-                report.content.identifiers.truncate(count);
-                report.tokens.truncate(count);
-            }
-        }
+        let reports = Vec::from_iter(reports);
         let outcomes = match allowance {
             _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
             Allowance::Live => self.store.save_reports(reports).await,

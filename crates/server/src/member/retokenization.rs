@@ -83,17 +83,8 @@ impl Node {
             tokio::time::sleep(SIBLING_POLL_INTERVAL).await;
             let was_complete = is_complete;
             is_complete &= !self.store.take_equivalents_scan_request();
-            if self.store.has_sibling_without_equivalents() {
-                (is_complete, scan_at) = (false, Instant::now() + delay);
-            } else if !is_complete
-                && Instant::now() >= scan_at
-                && self.store.check_history().is_ok()
-            {
-                let scan = tokio::select! {
-                    result = self.scan_equivalents(delay) => result,
-                    () = self.wait_for_sibling_without_equivalents() => continue,
-                };
-                match scan {
+            if !is_complete && Instant::now() >= scan_at && self.store.check_history().is_ok() {
+                match self.scan_equivalents(delay).await {
                     Ok(report_count) => {
                         tracing::info!(
                             report_count,
@@ -132,12 +123,6 @@ impl Node {
             }
         }
         self.convert_reports(add_missing_equivalents).await
-    }
-
-    async fn wait_for_sibling_without_equivalents(&self) {
-        while !self.store.has_sibling_without_equivalents() {
-            tokio::time::sleep(SIBLING_POLL_INTERVAL).await;
-        }
     }
 
     async fn wait_for_leadership_loss(&self) {

@@ -10,9 +10,9 @@ use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Handler, Trust};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
-use super::messages::{Frame, PROTOCOL, PROTOCOL_3, PROTOCOL_4, Reply, Request};
+use super::messages::{Frame, PROTOCOL, Reply, Request};
 use crate::codec::{decode, encode};
 use crate::config::StoreConfig;
 use crate::error::{StoreError, Unavailability};
@@ -33,7 +33,6 @@ struct Router {
     member: MemberId,
     peers: BTreeSet<u8>,
     connected: Mutex<BTreeSet<u8>>,
-    new_connections: Notify,
     pending_calls: Mutex<HashMap<(u8, u64), oneshot::Sender<Reply>>>,
     requests: mpsc::Sender<IncomingRequest>,
 }
@@ -78,7 +77,6 @@ impl Handler for Router {
         };
         match event {
             Event::Connected(_) => {
-                self.new_connections.notify_one();
                 self.connected.lock().insert(peer);
             }
             Event::Disconnected(_) => {
@@ -139,7 +137,6 @@ impl Links {
             member,
             peers,
             connected: Mutex::default(),
-            new_connections: Notify::new(),
             pending_calls: Mutex::default(),
             requests,
         });
@@ -153,11 +150,7 @@ impl Links {
             trust: router.restrict_trust(config.trust),
             faults: config.faults,
         };
-        let endpoint = Endpoint::start_with_newer_protocols(
-            endpoint_config,
-            &[PROTOCOL_4, PROTOCOL_3],
-            router.clone(),
-        )?;
+        let endpoint = Endpoint::start(endpoint_config, router.clone())?;
         endpoint.set_idle_timeout(IDLE_TIMEOUT);
         let lower_peers = config.peers.into_iter().filter(|&(node, _)| node < local);
         endpoint.set_dial_targets(
@@ -184,26 +177,6 @@ impl Links {
 
     pub(crate) fn list_connected_peers(&self) -> BTreeSet<u8> {
         self.router.connected.lock().clone()
-    }
-
-    /// Returns whether `node` is connected with [`PROTOCOL_3`] or later.
-    pub(crate) fn is_peer_upgraded(&self, node: u8) -> bool {
-        matches!(self.get_peer_protocol(node), Some(PROTOCOL_3 | PROTOCOL_4))
-    }
-
-    pub(crate) fn has_protocol_4(&self, node: u8) -> bool {
-        self.get_peer_protocol(node) == Some(PROTOCOL_4)
-    }
-
-    /// Returns once a peer has connected since the previous call returned.
-    pub(crate) async fn wait_for_connection(&self) {
-        self.router.new_connections.notified().await;
-    }
-
-    pub(crate) fn get_peer_protocol(&self, node: u8) -> Option<&'static str> {
-        let member = self.router.member;
-        self.endpoint
-            .get_peer_protocol(NodeId::Member { member, node })
     }
 
     /// Sends `request` to `node`, which may be the local node, and waits for the response.

@@ -14,12 +14,7 @@ use crate::error::Unavailability;
 use crate::raft_types::{LogId, LogPosition, Operation, RaftId, SnapshotMeta, Types, Vote};
 
 /// The ALPN name of the store's links.
-pub(crate) const PROTOCOL: &str = "nilhaven-store/2";
-/// Offered before [`PROTOCOL`]. It adds the scorers for which `ScorerSettings::has_floor` is true.
-pub(crate) const PROTOCOL_3: &str = "nilhaven-store/3";
-/// Offered before [`PROTOCOL_3`]. It adds [`Request::Fitness`], [`Request::SweepRefusals`] and
-/// [`Request::Recheck`].
-pub(crate) const PROTOCOL_4: &str = "nilhaven-store/4";
+pub(crate) const PROTOCOL: &str = "nilhaven-store/5";
 
 /// The encoded response to a [`Request`], whose type depends on the request.
 pub(crate) type Reply = Result<Bytes, Unavailability>;
@@ -72,22 +67,20 @@ pub(crate) enum Request {
     },
     /// Asks for the API tokens and revocations that the receiver knows of.
     ApiTokens,
-    /// Since [`PROTOCOL_3`]. The response is an `Option<Vec<u8>>` from the receiver's `TraceSource`.
+    /// The response is an `Option<Vec<u8>>` from the receiver's `TraceSource`.
     QueryTraces([u8; 16]),
-    /// Since [`PROTOCOL_3`]. The response is an `Option<Vec<u8>>` from the receiver's `ClockSource`.
+    /// The response is an `Option<Vec<u8>>` from the receiver's `ClockSource`.
     Clock,
-    /// Since [`PROTOCOL_4`]. The response is the receiver's `Fitness`.
+    /// The response is the receiver's `Fitness`.
     Fitness,
-    /// Since [`PROTOCOL_4`]. The response is the receiver's `SweepRefusals` of that sweep.
+    /// The response is the receiver's `SweepRefusals` of that sweep.
     SweepRefusals { request_index: u64 },
-    /// Since [`PROTOCOL_4`]. Asks the receiver to score the identifiers with these search hashes again.
+    /// Asks the receiver to score the identifiers with these search hashes again.
     /// The response is empty.
     Recheck(BTreeSet<u64>),
-    /// Since [`PROTOCOL_4`]. The response is the receiver's `LinkReport`.
+    /// The response is the receiver's `LinkReport`.
     LinkReport,
-    /// Since [`PROTOCOL_4`]. The response is the receiver's `UpgradeStates`.
-    UpgradeStates,
-    /// Since [`PROTOCOL_4`]. Tells the leader that a report lacks a form of an identifier. The
+    /// Tells the leader that a report lacks a form of an identifier. The
     /// response is empty.
     ScanEquivalents,
 }

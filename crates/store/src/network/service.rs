@@ -16,7 +16,6 @@ use crate::link_report::LinkReport;
 use crate::node::Node;
 use crate::recovery::{admission, coordinator};
 use crate::replica::Replica;
-use crate::sibling_releases::refresh_upgrade_states;
 use crate::storage::snapshot::Snapshot;
 use crate::supervisor::Control;
 
@@ -95,7 +94,6 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             encode_reply(Ok(()))
         }
         Request::LinkReport => encode_reply(Ok(LinkReport::measure(node).await)),
-        Request::UpgradeStates => encode_reply(Ok(refresh_upgrade_states(node))),
         Request::ScanEquivalents => {
             (node.is_equivalents_scan_requested).store(true, Ordering::Relaxed);
             encode_reply(Ok(()))

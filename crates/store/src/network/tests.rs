@@ -170,11 +170,11 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn frames_match_the_version_2_fixture() {
+fn frames_match_the_version_5_fixture() {
     let lines: Vec<_> = encode_sample_frames().iter().map(hex::encode).collect();
     assert_eq!(
         lines.join("\n"),
-        include_str!("../../tests/fixtures/wire-v2.hex").trim_end()
+        include_str!("../../tests/fixtures/wire-v5.hex").trim_end()
     );
     for frame in encode_sample_frames() {
         assert_eq!(encode(&decode::<Frame>(&frame).unwrap()), frame);
@@ -182,7 +182,7 @@ fn frames_match_the_version_2_fixture() {
 }
 
 #[test]
-fn messages_of_version_4_keep_their_bytes() {
+fn requests_outside_the_fixture_keep_their_bytes() {
     let fitness = crate::handover::Fitness {
         has_working_disk: true,
         can_publish: false,
@@ -206,9 +206,7 @@ fn messages_of_version_4_keep_their_bytes() {
         [14, 9, 7, 2, 1, b'a']
     );
     assert_eq!(encode(&Request::Recheck([5, 3].into())), [15, 2, 3, 5]);
-    let states = crate::sibling_releases::UpgradeStates::from([(2, true)]);
-    assert_eq!(encode(&(Request::UpgradeStates, states)), [17, 1, 2, 1]);
-    assert_eq!(encode(&Request::ScanEquivalents), [18]);
+    assert_eq!(encode(&Request::ScanEquivalents), [17]);
 }
 
 #[test]

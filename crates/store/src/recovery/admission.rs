@@ -37,8 +37,7 @@ pub(crate) enum JoinOutcome {
     Voter,
     /// The node has applied an entry that is not in the group's history.
     Diverged,
-    /// The group is behind, and would overwrite the node's log. A node of release 0.3.0 cannot
-    /// decode this response, and so asks again, as it should.
+    /// The group is behind, and would overwrite the node's log.
     LeaderBehind,
 }
 

@@ -119,8 +119,7 @@ fn take_due_hashes(replica: &Replica, limit: usize) -> BTreeSet<u64> {
 
 /// If no peer scores `hashes` either, the schedule's next round repeats the call.
 async fn delegate_rechecks(node: &Node, hashes: BTreeSet<u64>) {
-    let peers = (node.links.list_connected_peers().into_iter())
-        .filter(|&peer| !hashes.is_empty() && node.links.has_protocol_4(peer));
+    let peers = (node.links.list_connected_peers().into_iter()).filter(|_| !hashes.is_empty());
     let send_request = |peer| {
         let request = Request::Recheck(hashes.clone());
         node.links.call::<()>(peer, request, POLL_INTERVAL)

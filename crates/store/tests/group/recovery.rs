@@ -358,8 +358,8 @@ async fn group_grows_from_three_to_five_nodes() {
     group.wait_for_report_count(9, 1).await;
 }
 
-/// Connects to node 0 as `node`, with the protocol of an earlier release.
-fn dial_with_protocol_2(
+/// Connects to node 0 as `node`.
+fn dial_node_0(
     group: &Group,
     node: usize,
 ) -> (
@@ -374,7 +374,7 @@ fn dial_with_protocol_2(
             certificate_chain: config.certificate_chain,
             private_key: config.private_key,
             listen: None,
-            protocol: "nilhaven-store/2",
+            protocol: "nilhaven-store/5",
             secondary_protocol: None,
             trust: config.trust,
             faults: None,
@@ -387,165 +387,11 @@ fn dial_with_protocol_2(
     (endpoint, events)
 }
 
-const UPGRADE_STATES_FILE: &str = "incoming-release-1/siblings";
-
-async fn wait_for_saved_state(group: &Group, node: usize, line: &str) {
-    let path = group.get_data_directory(node).join(UPGRADE_STATES_FILE);
-    wait_until(&format!("node {node} has saved `{line}`"), || {
-        fs::read_to_string(&path).is_ok_and(|text| text.contains(line))
-    })
-    .await;
-}
-
-fn replace_saved_state(group: &Group, node: usize, old_line: &str, new_line: &str) {
-    let path = group.get_data_directory(node).join(UPGRADE_STATES_FILE);
-    let text = fs::read_to_string(&path).unwrap();
-    assert!(text.contains(old_line), "{text}");
-    fs::write(path, text.replace(old_line, new_line)).unwrap();
-}
-
-/// Starts `size` nodes, and waits until each has saved every sibling as upgraded.
-async fn start_upgraded_group(size: usize) -> Group {
-    let group = Group::start(size).await;
-    for node in 0..size {
-        for peer in 0..size {
-            wait_for_saved_state(&group, node, &format!("{peer} true")).await;
-        }
-        assert!(!group.get_store(node).has_sibling_without_equivalents());
-    }
-    group
-}
-
-/// Stops node 2, connects it to node 0 with protocol 2, calls `on_connection` with node 0, and disconnects.
-async fn roll_back_node_2(group: &mut Group, on_connection: impl FnOnce(&nilhaven_store::Store)) {
-    group.kill_node(2);
-    let store = group.get_store(0);
-    let is_connected = || store.get_status().connected_peers.contains(&2);
-    wait_until("the upgraded sibling is down", || !is_connected()).await;
-    let (endpoint, _events) = dial_with_protocol_2(group, 2);
-    wait_until("the sibling is connected", is_connected).await;
-    on_connection(store);
-    wait_for_saved_state(group, 0, "2 false").await;
-    // An endpoint that is only dropped keeps dialing.
-    endpoint.set_dial_targets(Vec::new());
-    wait_until("the sibling is down", || !is_connected()).await;
-}
-
-#[tokio::test]
-async fn sibling_of_an_earlier_release_counts_until_it_returns_upgraded() {
-    let mut group = start_upgraded_group(3).await;
-    roll_back_node_2(&mut group, |store| {
-        assert!(store.has_sibling_without_equivalents());
-    })
-    .await;
-    assert!(group.get_store(0).has_sibling_without_equivalents());
-
-    group.start_node(2);
-    wait_until("the sibling is upgraded", || {
-        !group.get_store(0).has_sibling_without_equivalents()
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn sibling_of_an_earlier_release_counts_if_it_disconnects_before_the_first_check() {
-    let mut group = start_upgraded_group(3).await;
-    roll_back_node_2(&mut group, |_| {}).await;
-    assert!(group.get_store(0).has_sibling_without_equivalents());
-}
-
-#[tokio::test]
-async fn absent_sibling_of_an_earlier_release_counts_after_a_restart() {
-    let mut group = start_upgraded_group(5).await;
-    group.kill_node(4);
-    roll_back_node_2(&mut group, |_| {}).await;
-    group.kill_node(0);
-    replace_saved_state(&group, 0, "4 true", "4 unknown");
-    group.start_node(0);
-    // The state of node 4 can only come from a response, which also has an outdated `true` for node 2.
-    wait_for_saved_state(&group, 0, "4 true").await;
-    assert!(group.get_store(0).has_sibling_without_equivalents());
-}
-
-/// Restarts node 0 of five as if it had missed the upgrade of node 4, while `absent_nodes` are down.
-async fn restart_with_outdated_state(absent_nodes: &[usize]) -> Group {
-    let mut group = start_upgraded_group(5).await;
-    group.kill_node(0);
-    for &node in absent_nodes {
-        group.kill_node(node);
-    }
-    replace_saved_state(&group, 0, "3 true\n4 true", "3 unknown\n4 false");
-    group.start_node(0);
-    group
-}
-
-#[tokio::test]
-async fn absent_sibling_counts_as_upgraded_if_a_majority_has_seen_that() {
-    let group = restart_with_outdated_state(&[4]).await;
-    wait_for_saved_state(&group, 0, "4 true").await;
-    assert!(!group.get_store(0).has_sibling_without_equivalents());
-}
-
-#[tokio::test]
-#[should_panic(expected = "node 4 counts as release 0.4.0")]
-async fn known_issue_absent_sibling_counts_as_upgraded_while_another_is_down() {
-    let group = restart_with_outdated_state(&[3, 4]).await;
-    wait_for_saved_state(&group, 0, "3 true").await;
-    // Covers two more requests to nodes 1 and 2.
-    sleep(Duration::from_millis(2_500)).await;
-    assert!(
-        !group.get_store(0).has_sibling_without_equivalents(),
-        "node 4 counts as release 0.4.0"
-    );
-}
-
-#[tokio::test]
-async fn siblings_added_to_an_upgraded_group_count_as_upgraded() {
-    let mut group = start_upgraded_group(3).await;
-    group.size = 5;
-    for node in 0..3 {
-        group.get_store(node).shutdown();
-        group.kill_node(node);
-        group.start_node(node);
-        assert!(!group.get_store(node).has_sibling_without_equivalents());
-        group.wait_until_ready().await;
-    }
-    group.start_node(3);
-    wait_for_saved_state(&group, 3, "4 true").await;
-    assert!(!group.get_store(3).has_sibling_without_equivalents());
-}
-
-#[tokio::test]
-async fn unknown_sibling_does_not_count_as_added_after_a_restart() {
-    let mut group = Group::new(3);
-    group.start_node(0);
-    group.start_node(1);
-    wait_for_saved_state(&group, 0, "1 true").await;
-    group.kill_node(0);
-    group.start_node(0);
-    assert!(group.get_store(0).has_sibling_without_equivalents());
-}
-
-#[tokio::test]
-async fn empty_node_counts_an_absent_sibling_as_upgraded_only_if_another_has_seen_that() {
-    let mut group = start_upgraded_group(3).await;
-    group.kill_all();
-    group.erase_disk(0);
-    group.start_node(0);
-    assert!(group.get_store(0).has_sibling_without_equivalents());
-
-    group.start_node(1);
-    wait_until("node 1 has named the release of node 2", || {
-        !group.get_store(0).has_sibling_without_equivalents()
-    })
-    .await;
-}
-
 #[tokio::test]
 async fn node_outside_the_configured_group_cannot_connect() {
     let mut group = Group::start(3).await;
     group.size = 4;
-    let (_endpoint, mut events) = dial_with_protocol_2(&group, 3);
+    let (_endpoint, mut events) = dial_node_0(&group, 3);
     let target = group.create_config(0);
     let timeout = std::time::Duration::from_secs(1);
     assert!(tokio::time::timeout(timeout, events.recv()).await.is_err());
