@@ -18,7 +18,6 @@ pub mod member;
 mod network;
 pub mod process;
 mod query_metrics;
-mod responder_filter;
 mod scheduling;
 mod standby;
 mod thread_pools;

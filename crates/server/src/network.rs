@@ -1,6 +1,5 @@
 //! A node's links of the query protocol.
 
-use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -12,13 +11,12 @@ use nilhaven_http::InjectionDisabled;
 use nilhaven_manifest::{MAX_MEMBER_NODES, Manifest, MemberId, NodeId};
 use nilhaven_protocol::consortium::Versions;
 use nilhaven_protocol::message::{
-    ManifestHash, ManifestMessage, Message, MessageError, WIRE_PROTOCOL, WIRE_PROTOCOL_4,
+    ManifestHash, ManifestMessage, Message, MessageError, WIRE_PROTOCOL,
 };
 use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Poller, Trust};
 use parking_lot::Mutex;
 
 use crate::manifest_conflicts::ManifestConflicts;
-use crate::responder_filter::ResponderFilter;
 
 /// What decides which nodes the local node dials.
 #[derive(Default)]
@@ -86,8 +84,6 @@ pub struct Network {
     endpoint: OnceLock<Endpoint>,
     dialling: Mutex<Dialling>,
     conflicts: Mutex<ManifestConflicts>,
-    /// Set by [`Self::enable_responder_filter`].
-    responder_filter: OnceLock<ResponderFilter>,
 }
 
 impl Network {
@@ -113,7 +109,6 @@ impl Network {
             endpoint: OnceLock::new(),
             dialling: Mutex::default(),
             conflicts: Mutex::default(),
-            responder_filter: OnceLock::new(),
         })
     }
 
@@ -133,7 +128,7 @@ impl Network {
             trust: Trust::default(),
             faults: self.faults.clone(),
         };
-        let (endpoint, poller) = Endpoint::start_with_poller(config, &[WIRE_PROTOCOL_4])?;
+        let (endpoint, poller) = Endpoint::start_with_poller(config, &[])?;
         self.endpoint.get_or_init(|| endpoint);
         Ok(poller)
     }
@@ -167,15 +162,8 @@ impl Network {
             .set_dial_targets(dialling.list_targets(local));
     }
 
-    /// Returns whether the link to `peer` uses [`WIRE_PROTOCOL_4`].
-    pub fn has_version_4(&self, peer: NodeId) -> bool {
-        self.get_endpoint().get_peer_protocol(peer) == Some(WIRE_PROTOCOL_4)
-    }
-
     fn send_hash(&self, peer: NodeId, hash: Option<ManifestHash>) {
-        if let Some(hash) = hash
-            && self.has_version_4(peer)
-        {
+        if let Some(hash) = hash {
             self.send_message(peer, ManifestMessage::Hash(hash));
         }
     }
@@ -190,28 +178,6 @@ impl Network {
     /// Takes the end of a connection.
     pub fn handle_disconnect(&self, peer: NodeId) {
         self.conflicts.lock().remove_peer(peer);
-        if let Some(filter) = self.responder_filter.get() {
-            filter.remove_peer(peer);
-        }
-    }
-
-    /// Gives an aggregator node its [`ResponderFilter`], before [`Self::apply_versions`].
-    pub fn enable_responder_filter(&self, standby_endpoint: Endpoint) {
-        (self.responder_filter).get_or_init(|| ResponderFilter::new(self.local, standby_endpoint));
-    }
-
-    /// Applies the [`ResponderFilter`], if `sender` is a member node of an earlier release.
-    pub fn filter_frame<'a>(
-        &self,
-        sender: NodeId,
-        frame: &'a [u8],
-    ) -> Result<Cow<'a, [u8]>, MessageError> {
-        match (self.responder_filter.get(), sender) {
-            (Some(filter), NodeId::Member { .. }) if !self.has_version_4(sender) => {
-                filter.filter_frame(sender, frame)
-            }
-            _ => Ok(frame.into()),
-        }
     }
 
     /// Returns whether `frame` is for the state machine. Nothing is, from a peer with another chain of

@@ -94,9 +94,7 @@ pub(crate) fn get_step(frame: &Frame) -> Steps {
             | RecoveryRequest::AnnounceEpoch(_) => 4,
             RecoveryRequest::Confirm => 5,
             RecoveryRequest::Fence(_)
-            | RecoveryRequest::UnpagedFence(_)
             | RecoveryRequest::ListBuckets
-            | RecoveryRequest::UnpagedListBuckets
             | RecoveryRequest::ListBucketsFrom(_) => 6,
             RecoveryRequest::ReadValues { .. } => 7,
             RecoveryRequest::ReadWatermark => 8,

@@ -18,7 +18,7 @@ const ROUNDS_PER_MS: u64 = 1_000;
 
 /// Refuses a `message` with an epoch or a round above the limits at the local time `unix_ms`.
 pub(super) fn check_ballot_limits(message: &Message, unix_ms: u64) -> Result<(), MessageError> {
-    use RecoveryRequest::{AnnounceEpoch, Fence, SyncEpoch, UnpagedFence};
+    use RecoveryRequest::{AnnounceEpoch, Fence, SyncEpoch};
 
     let allows_epoch = |epoch: u32| u64::from(epoch) <= BASE_EPOCH_LIMIT + unix_ms / 1000;
     let allows_ballot = |ballot: Ballot| {
@@ -39,7 +39,7 @@ pub(super) fn check_ballot_limits(message: &Message, unix_ms: u64) -> Result<(),
         Message::Acceptor(AcceptorMessage::Prepare(prepare)) => allows_ballot(prepare.ballot),
         Message::Acceptor(AcceptorMessage::Accept(accept)) => allows_ballot(accept.proposal.ballot),
         Message::Acceptor(AcceptorMessage::RecoveryRequest {
-            request: AnnounceEpoch(epoch) | Fence(epoch) | SyncEpoch(epoch) | UnpagedFence(epoch),
+            request: AnnounceEpoch(epoch) | Fence(epoch) | SyncEpoch(epoch),
             ..
         }) => allows_epoch(*epoch),
         Message::Acceptor(AcceptorMessage::RecoveryReply { reply, .. }) => match reply {

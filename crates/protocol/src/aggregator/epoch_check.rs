@@ -72,13 +72,13 @@ impl EpochCheck {
         has_recovered: bool,
         now: Micros,
     ) -> Option<AcceptorMessage> {
-        use RecoveryRequest::{AnnounceEpoch, Fence, SyncEpoch, UnpagedFence};
+        use RecoveryRequest::{AnnounceEpoch, Fence, SyncEpoch};
 
         let (epoch, must_wait) = match &message {
             AcceptorMessage::Prepare(prepare) => (prepare.ballot.epoch, true),
             AcceptorMessage::Accept(accept) => (accept.proposal.ballot.epoch, true),
             AcceptorMessage::RecoveryRequest { request, .. } => match *request {
-                Fence(epoch) | UnpagedFence(epoch) => (epoch, true),
+                Fence(epoch) => (epoch, true),
                 // Writing a later epoch could conceal that the marker is superseded.
                 AnnounceEpoch(epoch) => (epoch, epoch.saturating_sub(self.confirmed_epoch) > 1),
                 SyncEpoch(epoch) => (epoch, false),

@@ -20,8 +20,6 @@ const MAX_QUEUED_ELEMENTS: usize = 65_536;
 struct QueuedRequest {
     gateway: NodeId,
     message: Evaluate,
-    /// The latest time for the reply.
-    send_by: Micros,
 }
 
 impl QueuedRequest {
@@ -36,7 +34,7 @@ impl QueuedRequest {
             result,
             queue_time,
         };
-        outbox.send_by(self.gateway, reply, self.send_by);
+        outbox.send(self.gateway, reply);
     }
 }
 
@@ -98,11 +96,7 @@ impl OprfServer {
             self.key_shares.pop_first();
         }
         let queue = &mut self.queues[usize::from(message.is_bulk())];
-        let request = QueuedRequest {
-            gateway,
-            send_by: now + Micros::from(message.reply_slack),
-            message,
-        };
+        let request = QueuedRequest { gateway, message };
         if !is_granted {
             request.send_reply(Err(Rejection::QuotaExceeded), self.queue_time, outbox);
         } else if queue.element_count >= MAX_QUEUED_ELEMENTS {

@@ -587,10 +587,7 @@ impl Recovery {
     ) -> io::Result<()> {
         let sources = self.get_source_bits();
         match self.round.request {
-            RecoveryRequest::ReadEpoch
-            | RecoveryRequest::AnnounceEpoch(_)
-            | RecoveryRequest::UnpagedFence(_)
-            | RecoveryRequest::UnpagedListBuckets => {}
+            RecoveryRequest::ReadEpoch | RecoveryRequest::AnnounceEpoch(_) => {}
             RecoveryRequest::RevokeMarker => {
                 self.start_round(RecoveryRequest::SyncEpoch(self.epoch), sources, now);
             }

@@ -96,13 +96,13 @@ pub(super) fn answer_request<S: DecisionStore>(
             RecoveryReply::Confirmed
         }
         RecoveryRequest::Confirm => RecoveryReply::Confirmed,
-        RecoveryRequest::Fence(epoch) | RecoveryRequest::UnpagedFence(epoch) => {
+        RecoveryRequest::Fence(epoch) => {
             registers.fence(*epoch);
             list_buckets(&registers.store, request)
         }
-        RecoveryRequest::ListBuckets
-        | RecoveryRequest::ListBucketsFrom(_)
-        | RecoveryRequest::UnpagedListBuckets => list_buckets(&registers.store, request),
+        RecoveryRequest::ListBuckets | RecoveryRequest::ListBucketsFrom(_) => {
+            list_buckets(&registers.store, request)
+        }
         RecoveryRequest::ReadValues { buckets, from } => {
             return Ok(Answer::Page(snapshot_page(
                 &registers.store,
@@ -115,13 +115,12 @@ pub(super) fn answer_request<S: DecisionStore>(
 }
 
 fn list_buckets(store: &impl DecisionStore, request: &RecoveryRequest) -> RecoveryReply {
-    let (start, max_count) = match *request {
-        RecoveryRequest::UnpagedFence(_) | RecoveryRequest::UnpagedListBuckets => (0, usize::MAX),
-        RecoveryRequest::ListBucketsFrom(start) => (start, MAX_PAGE_DIGESTS),
-        _ => (0, MAX_PAGE_DIGESTS),
+    let start = match *request {
+        RecoveryRequest::ListBucketsFrom(start) => start,
+        _ => 0,
     };
-    match store.list_bucket_digests(start, max_count) {
-        digests if digests.len() == max_count => RecoveryReply::PartialBuckets(digests),
+    match store.list_bucket_digests(start, MAX_PAGE_DIGESTS) {
+        digests if digests.len() == MAX_PAGE_DIGESTS => RecoveryReply::PartialBuckets(digests),
         digests => RecoveryReply::Buckets(digests),
     }
 }

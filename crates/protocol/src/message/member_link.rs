@@ -204,9 +204,6 @@ pub struct Evaluate {
     pub allowance: Allowance,
     /// When the gateway stops waiting, on the receiver's monotonic clock.
     pub expires_at: Micros,
-    /// How long the reply may wait for another frame, because a farther server is needed too. Only
-    /// release 0.3.0 sets it: it delayed the hedge of a failed server.
-    pub reply_slack: u32,
     /// The blinded identifiers.
     #[serde(with = "packed")]
     pub elements: Vec<Element>,

@@ -18,10 +18,8 @@ pub use outbox::*;
 pub use peer_link::*;
 pub use sibling_link::*;
 
-/// The ALPN name of the oldest wire format that a node accepts.
-pub const WIRE_PROTOCOL: &str = "nilhaven-query/3";
-/// The same with the messages that [`convert_to_version_3`] removes. Two nodes use it if both offer it.
-pub const WIRE_PROTOCOL_4: &str = "nilhaven-query/4";
+/// The ALPN name of the wire format. Nodes with different names refuse each other.
+pub const WIRE_PROTOCOL: &str = "nilhaven-query/5";
 
 /// The longest message to or from a member node, other than a manifest. Decoding can take 50 times a
 /// message's size.
@@ -132,34 +130,6 @@ impl Message {
         }
     }
 
-    fn needs_version_4(&self) -> bool {
-        match self {
-            Self::Acceptor(AcceptorMessage::Prepare(prepare)) => {
-                prepare.kind == PrepareKind::RetryOnly
-            }
-            Self::Acceptor(
-                AcceptorMessage::RecoveryRequest {
-                    request:
-                        RecoveryRequest::Fence(_)
-                        | RecoveryRequest::ListBuckets
-                        | RecoveryRequest::ListBucketsFrom(_),
-                    ..
-                }
-                | AcceptorMessage::RecoveryReply {
-                    reply: RecoveryReply::PartialBuckets(_),
-                    ..
-                },
-            )
-            | Self::Member(MemberMessage::Witness(_) | MemberMessage::InvalidSum)
-            | Self::Coordinator(
-                CoordinatorMessage::AuditRequest(_) | CoordinatorMessage::AuditShares(_),
-            )
-            | Self::Sibling(SiblingMessage::QuorumRoundTrip(_))
-            | Self::Manifest(ManifestMessage::Hash(_)) => true,
-            _ => false,
-        }
-    }
-
     fn append_to(&self, frame: &mut Vec<u8>) {
         frame.reserve(INITIAL_FRAME_CAPACITY.saturating_sub(frame.len()));
         postcard::to_extend(self, frame).expect("a message is serializable");
@@ -239,31 +209,6 @@ impl Message {
             _ => false,
         }
     }
-}
-
-/// Returns a `frame` of the local node as a peer of [`WIRE_PROTOCOL`] can read it. It may be empty.
-pub fn convert_to_version_3(mut frame: &[u8]) -> Vec<u8> {
-    let mut converted = Vec::new();
-    while let Ok((mut message, rest)) = postcard::take_from_bytes::<Message>(frame) {
-        frame = rest;
-        match &mut message {
-            Message::Acceptor(AcceptorMessage::Prepare(prepare))
-                if prepare.kind == PrepareKind::RetryOnly =>
-            {
-                prepare.kind = PrepareKind::Ordinary
-            }
-            Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => match *request {
-                RecoveryRequest::Fence(epoch) => *request = RecoveryRequest::UnpagedFence(epoch),
-                RecoveryRequest::ListBuckets => *request = RecoveryRequest::UnpagedListBuckets,
-                _ => {}
-            },
-            _ => {}
-        }
-        if !message.needs_version_4() {
-            message.append_to(&mut converted);
-        }
-    }
-    converted
 }
 
 /// Returns `prefix_length` zero bytes followed by the encoding of `value`, in one allocation of the

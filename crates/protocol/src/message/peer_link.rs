@@ -139,14 +139,14 @@ pub struct Prepare {
     pub keys: Vec<QueryKey>,
 }
 
-/// How a [`Prepare`] treats other coordinators. The first two have the bytes of version 3's `false` and `true`.
+/// How a [`Prepare`] treats other coordinators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PrepareKind {
     /// Yields to another coordinator's recent promise.
     Ordinary,
     /// Overrides such a promise.
     Preempting,
-    /// Only looks for an existing value. Version 3 gets it as [`Self::Ordinary`].
+    /// Only looks for an existing value.
     RetryOnly,
 }
 
@@ -212,8 +212,6 @@ pub enum RecoveryRequest {
     SyncEpoch(u32),
     /// Round 3: show that the acceptor has not restarted since every acceptor finished round 2.
     Confirm,
-    /// Version 3's [`Self::Fence`], which gets all digests at once.
-    UnpagedFence(u32),
     /// Round 4: send accepted values. Another committee gets only those whose keys have moved.
     ReadValues {
         /// The buckets to read, ascending.
@@ -223,8 +221,6 @@ pub enum RecoveryRequest {
     },
     /// Round 4, after all values.
     ReadWatermark,
-    /// Version 3's [`Self::ListBuckets`], which gets all digests at once.
-    UnpagedListBuckets,
     /// Before round 2: discard the marker, which is superseded, and stop voting. The new epoch would conceal that.
     RevokeMarker,
     /// After round 3 and after the last round, to the nodes that were no source: write this epoch if voting.
@@ -382,7 +378,6 @@ impl AcceptorMessage {
                 request:
                     RecoveryRequest::SyncEpoch(_)
                     | RecoveryRequest::Fence(_)
-                    | RecoveryRequest::UnpagedFence(_)
                     | RecoveryRequest::RevokeMarker
                     | RecoveryRequest::AnnounceEpoch(_),
                 ..

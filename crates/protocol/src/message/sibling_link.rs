@@ -18,7 +18,7 @@ pub enum SiblingMessage {
     Query(Ticket, Box<Query>),
     /// How the query with this ticket of the receiver ended.
     Outcome(Ticket, Outcome),
-    /// The sender's recent round trip to its t-th nearest aggregator, in microseconds. Version 3 lacks it.
+    /// The sender's recent round trip to its t-th nearest aggregator, in microseconds.
     QuorumRoundTrip(u32),
 }
 

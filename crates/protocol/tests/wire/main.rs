@@ -45,71 +45,36 @@ fn decode_on_permitted_link(frame: &[u8]) -> Result<Message, MessageError> {
     }
 }
 
-/// Nodes upgrade one at a time, so after a release other bytes need a new [`WIRE_PROTOCOL`].
+/// After a release, other bytes need a new [`WIRE_PROTOCOL`].
 /// Before one, `UPDATE_FIXTURES=1 cargo test -p nilhaven-protocol --test wire` rewrites the fixture.
 #[test]
 fn every_message_has_its_pinned_bytes() {
-    assert_eq!(
-        [WIRE_PROTOCOL, WIRE_PROTOCOL_4],
-        ["nilhaven-query/3", "nilhaven-query/4"]
-    );
-    for (version, messages) in [
-        (3, list_version_3_messages()),
-        (4, list_version_4_additions()),
-    ] {
-        let encode_line = |message: &Message| hex::encode(message.encode()) + "\n";
-        let lines: String = messages.iter().map(encode_line).collect();
-        let path = format!(
-            "{}/tests/fixtures/v{version}-frames.hex",
-            env!("CARGO_MANIFEST_DIR")
+    assert_eq!(WIRE_PROTOCOL, "nilhaven-query/5");
+    let messages = list_messages();
+    let encode_line = |message: &Message| hex::encode(message.encode()) + "\n";
+    let lines: String = messages.iter().map(encode_line).collect();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v5-frames.hex");
+    if std::env::var_os("UPDATE_FIXTURES").is_some() {
+        std::fs::write(path, &lines).unwrap();
+    }
+    let fixture = std::fs::read_to_string(path).unwrap();
+    assert!(lines == fixture, "the frames differ from {path}:\n{lines}");
+    for (line, message) in fixture.lines().zip(messages) {
+        assert_eq!(
+            decode_on_permitted_link(&hex::decode(line).unwrap()),
+            Ok(message)
         );
-        if std::env::var_os("UPDATE_FIXTURES").is_some() {
-            std::fs::write(&path, &lines).unwrap();
-        }
-        let fixture = std::fs::read_to_string(&path).unwrap();
-        assert!(lines == fixture, "the frames differ from {path}:\n{lines}");
-        for (line, message) in fixture.lines().zip(messages) {
-            assert_eq!(
-                decode_on_permitted_link(&hex::decode(line).unwrap()),
-                Ok(message)
-            );
-        }
     }
 }
 
 #[test]
-fn a_frame_for_version_3_keeps_all_that_such_a_peer_can_read() {
-    let mut expected = list_version_3_messages();
-    let Message::Acceptor(AcceptorMessage::Prepare(mut prepare)) =
-        list_version_4_additions().remove(0)
-    else {
-        panic!("the first addition is a prepare");
-    };
-    prepare.kind = PrepareKind::Ordinary;
-    expected.push(AcceptorMessage::Prepare(prepare).into());
-    let requests = [
-        RecoveryRequest::UnpagedFence(2),
-        RecoveryRequest::UnpagedListBuckets,
-    ];
-    expected.extend(requests.map(|request| wrap_request(request).into()));
-    let frame = Vec::from_iter(list_messages().iter().flat_map(Message::encode));
-    assert_eq!(
-        convert_to_version_3(&frame),
-        Vec::from_iter(expected.iter().flat_map(Message::encode))
-    );
+fn only_a_hash_message_decodes_as_a_manifest_hash() {
     for message in list_messages() {
-        let mut outbox = Outbox::default();
-        outbox.send(MEMBER, message.clone());
-        let frame = outbox.into_frames().remove(0);
-        assert_eq!(
-            frame.needs_version_4,
-            list_version_4_additions().contains(&message)
-        );
         let expected = match message {
             Message::Manifest(ManifestMessage::Hash(hash)) => Some(hash),
             _ => None,
         };
-        assert_eq!(ManifestHash::decode_frame(&frame.bytes), expected);
+        assert_eq!(ManifestHash::decode_frame(&message.encode()), expected);
     }
 }
 
@@ -158,7 +123,6 @@ fn each_message_is_permitted_only_between_its_roles() {
                         request,
                         RecoveryRequest::SyncEpoch(_)
                             | RecoveryRequest::Fence(_)
-                            | RecoveryRequest::UnpagedFence(_)
                             | RecoveryRequest::RevokeMarker
                             | RecoveryRequest::AnnounceEpoch(_)
                     );

@@ -59,7 +59,6 @@ pub fn create_evaluate() -> Evaluate {
         allowance: Allowance::Import,
         expires_at: 194_000,
         roster: 1,
-        reply_slack: 4_000,
         elements: vec![[[0x44; 32]; 3]],
     }
 }
@@ -199,6 +198,13 @@ fn list_member_messages() -> Vec<MemberMessage> {
         }),
         MemberMessage::Evaluate(create_evaluate()),
         MemberMessage::Submit(create_submit()),
+        MemberMessage::Witness(Witness {
+            query_id: KEY.query_id,
+            ballot: BALLOT,
+            age: 2_000_000,
+            opened_at_ms: Some(NOW.unix_ms),
+        }),
+        MemberMessage::InvalidSum,
     ];
     messages.extend(replies.map(|reply| MemberMessage::BatchReply { batch_id: 9, reply }));
     messages
@@ -234,6 +240,7 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
     let mut messages = vec![
         SiblingMessage::Ping { has_quorums: true },
         SiblingMessage::Query(7, query.into()),
+        SiblingMessage::QuorumRoundTrip(25_000),
     ];
     messages.extend(outcomes.map(|outcome| SiblingMessage::Outcome(7, outcome)));
     messages
@@ -307,6 +314,11 @@ fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
         CoordinatorMessage::Heartbeat(heartbeat),
         CoordinatorMessage::Promise(create_promise()),
         CoordinatorMessage::Handoff(create_handoff()),
+        CoordinatorMessage::AuditRequest(create_audit_request()),
+        CoordinatorMessage::AuditShares(AuditShares {
+            batch_id: 9,
+            mask_shares: vec![FieldElement::new(7); 2],
+        }),
     ]
 }
 
@@ -315,13 +327,14 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
         RecoveryRequest::ReadEpoch,
         RecoveryRequest::SyncEpoch(2),
         RecoveryRequest::Confirm,
-        RecoveryRequest::UnpagedFence(2),
+        RecoveryRequest::Fence(2),
         RecoveryRequest::ReadValues {
             buckets: vec![1_800_000_000],
             from: Some(KEY),
         },
         RecoveryRequest::ReadWatermark,
-        RecoveryRequest::UnpagedListBuckets,
+        RecoveryRequest::ListBuckets,
+        RecoveryRequest::ListBucketsFrom(1_800_000_001),
         RecoveryRequest::RevokeMarker,
         RecoveryRequest::AnnounceEpoch(2),
     ];
@@ -340,66 +353,33 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
             bucket: 1_800_000_000,
             digest: 99,
         }]),
+        RecoveryReply::PartialBuckets(vec![BucketDigest {
+            bucket: 1_800_000_000,
+            digest: 99,
+        }]),
         RecoveryReply::Values {
             proposals: vec![create_accept().proposal],
             resume_from: Some(KEY),
         },
         RecoveryReply::Watermark(NOW.unix_ms),
     ];
-    let prepare = Prepare {
-        ballot: BALLOT,
-        roster: 1,
-        kind: PrepareKind::Preempting,
-        keys: vec![KEY],
-    };
-    let mut messages = vec![
-        AcceptorMessage::Prepare(prepare),
-        AcceptorMessage::Accept(create_accept().into()),
+    let kinds = [
+        PrepareKind::Ordinary,
+        PrepareKind::Preempting,
+        PrepareKind::RetryOnly,
     ];
+    let mut messages = Vec::from(kinds.map(|kind| {
+        AcceptorMessage::Prepare(Prepare {
+            ballot: BALLOT,
+            roster: 1,
+            kind,
+            keys: vec![KEY],
+        })
+    }));
+    messages.push(AcceptorMessage::Accept(create_accept().into()));
     messages.extend(requests.map(wrap_request));
     messages.extend(replies.map(wrap_reply));
     messages
-}
-
-/// Lists what version 4 adds to [`list_version_3_messages`].
-pub fn list_version_4_additions() -> Vec<Message> {
-    let prepare = Prepare {
-        ballot: BALLOT,
-        roster: 1,
-        kind: PrepareKind::RetryOnly,
-        keys: vec![KEY],
-    };
-    let digest = BucketDigest {
-        bucket: 1_800_000_000,
-        digest: 99,
-    };
-    let hash = ManifestHash {
-        version: 3,
-        hash: [0xcc; 32],
-    };
-    vec![
-        AcceptorMessage::Prepare(prepare).into(),
-        SiblingMessage::QuorumRoundTrip(25_000).into(),
-        ManifestMessage::Hash(hash).into(),
-        wrap_request(RecoveryRequest::Fence(2)).into(),
-        wrap_request(RecoveryRequest::ListBuckets).into(),
-        wrap_request(RecoveryRequest::ListBucketsFrom(1_800_000_001)).into(),
-        wrap_reply(RecoveryReply::PartialBuckets(vec![digest])).into(),
-        MemberMessage::Witness(Witness {
-            query_id: KEY.query_id,
-            ballot: BALLOT,
-            age: 2_000_000,
-            opened_at_ms: Some(NOW.unix_ms),
-        })
-        .into(),
-        MemberMessage::InvalidSum.into(),
-        CoordinatorMessage::AuditRequest(create_audit_request()).into(),
-        CoordinatorMessage::AuditShares(AuditShares {
-            batch_id: 9,
-            mask_shares: vec![FieldElement::new(7); 2],
-        })
-        .into(),
-    ]
 }
 
 pub fn create_audit_request() -> AuditRequest {
@@ -417,13 +397,13 @@ pub fn create_audit_request() -> AuditRequest {
 }
 
 pub fn list_messages() -> Vec<Message> {
-    [list_version_3_messages(), list_version_4_additions()].concat()
-}
-
-pub fn list_version_3_messages() -> Vec<Message> {
     let manifest_messages = [
         ManifestMessage::Fetch { version: 4 },
         ManifestMessage::Signed("{}".into()),
+        ManifestMessage::Hash(ManifestHash {
+            version: 3,
+            hash: [0xcc; 32],
+        }),
     ];
     let mut messages = Vec::from_iter(list_member_messages().into_iter().map(Message::from));
     messages.extend(list_aggregator_messages().into_iter().map(Message::from));

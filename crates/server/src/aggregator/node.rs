@@ -126,7 +126,6 @@ impl Node {
         metrics::counter!(MISMATCHES_METRIC).increment(0);
 
         let poller = (node.driver.network).start(identity.tls, Some(config.listen))?;
-        (node.driver.network).enable_responder_filter(node.standby.endpoint.clone());
         node.standby.attach_to(node.driver.network.get_endpoint());
         let (follower, mut roster) = (Arc::clone(&node), manifest.roster);
         node.manifests.follow_versions(move |versions| {

@@ -88,7 +88,6 @@ impl KeyChecks {
                 roster,
                 allowance: Allowance::Live,
                 expires_at: Micros::MAX,
-                reply_slack: 0,
                 elements: vec![element],
             };
             outbox.send(server.into(), MemberMessage::Evaluate(request));

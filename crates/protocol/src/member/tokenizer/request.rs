@@ -143,7 +143,6 @@ impl Request {
                     roster: self.roster,
                     allowance,
                     expires_at: now + timeout,
-                    reply_slack: 0,
                     elements,
                 };
                 Stage::Evaluating(blinds, Evaluation::new(message))
