@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use nilhaven_api::ProblemCode;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use crate::response::{Rejection, Response};
 
@@ -43,6 +44,15 @@ pub(crate) async fn run_in_background(
         let _permit = permit;
         handler.await
     });
-    task.await
-        .map_err(|_| Rejection::new(ProblemCode::InternalError, "the request's handler panicked"))?
+    join_handler(task).await
+}
+
+/// Returns the result of `task`, and propagates its panic.
+pub(crate) async fn join_handler(
+    task: JoinHandle<Result<Response, Rejection>>,
+) -> Result<Response, Rejection> {
+    task.await.map_err(|error| match error.try_into_panic() {
+        Ok(payload) => std::panic::resume_unwind(payload),
+        Err(_) => Rejection::new(ProblemCode::InternalError, "the node is shutting down"),
+    })?
 }

@@ -28,6 +28,9 @@ const MAX_HEADER_BYTES: u32 = 32 * 1024;
 const MAX_HANDSHAKE_BYTES: usize = 8 * 1024;
 /// At 200 ms per query, one HTTP/2 connection can carry 20,000 queries/s.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
+/// h2 closes a connection whose unread small DATA frames, at up to 256 bytes each, exceed half of
+/// its window. This allows one for each stream.
+const CONNECTION_WINDOW_BYTES: u32 = 2 * 256 * MAX_CONCURRENT_STREAMS;
 
 type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -55,6 +58,7 @@ impl<R: Router> ConnectionServer<R> {
         builder
             .http2()
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             // A client that hedges cancels many streams at once after this node was paused.
             .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
             .max_header_list_size(MAX_HEADER_BYTES);

@@ -16,13 +16,14 @@ use super::{
     Request, Router, erasure, explanations, history, manifest_approval, parse_parameters,
     reject_method, rescoring, tokens,
 };
+use crate::background::join_handler;
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, ServerOptions};
 
 pub(crate) struct MemberRouter<B> {
     node: NodeRoutes<B>,
-    verdicts: VerdictRoutes<B>,
+    verdicts: Arc<VerdictRoutes<B>>,
     reports: ReportRoutes<B>,
     backend: Arc<B>,
 }
@@ -32,7 +33,7 @@ impl<B: MemberBackend> MemberRouter<B> {
         let metrics = Arc::new(RequestMetrics::register());
         Self {
             node: NodeRoutes::new(backend.clone(), NodeRole::Member, options),
-            verdicts: VerdictRoutes::new(backend.clone(), metrics.clone()),
+            verdicts: Arc::new(VerdictRoutes::new(backend.clone(), metrics.clone())),
             reports: ReportRoutes::new(backend.clone(), metrics),
             backend,
         }
@@ -207,6 +208,7 @@ impl<B: MemberBackend> Router for MemberRouter<B> {
         if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
             let authorizer = &self.node.authorizer;
             let received_at = Instant::now();
+            let is_cancellable = request.version() == hyper::Version::HTTP_2;
             let (token, body) = split_request(request)?;
             if (authorizer.authorize_query(&token, received_at).await?).is_none() {
                 body.connection.mark_authenticated();
@@ -216,6 +218,12 @@ impl<B: MemberBackend> Router for MemberRouter<B> {
             let refusal = authorizer.authorize_query(&token, received_at).await?;
             match refusal {
                 Some(refusal) => self.verdicts.refuse_query(&body, refusal, received_at),
+                // hyper drops the handler of a reset stream, whose query must still count in the metrics.
+                None if is_cancellable => {
+                    let verdicts = self.verdicts.clone();
+                    let answer = async move { verdicts.answer_query(&body, received_at).await };
+                    join_handler(tokio::spawn(answer)).await
+                }
                 None => self.verdicts.answer_query(&body, received_at).await,
             }
         } else {

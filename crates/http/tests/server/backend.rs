@@ -39,6 +39,7 @@ pub struct MockBackend {
     pub decided_identifiers: Mutex<Option<Vec<nilhaven_api::NormalizedIdentifier>>>,
     /// Queries do not complete while a test holds the write lock.
     pub query_lock: RwLock<()>,
+    pub completed_query_count: Mutex<usize>,
     pub admission_refusal: Mutex<Option<QueryOutcome>>,
     /// Saving a report blocks its thread while a test holds this lock.
     pub save_lock: Mutex<()>,
@@ -150,6 +151,7 @@ impl MemberBackend for MockBackend {
         let identifiers = vec![clear; query.identifiers.len()];
         self.queries.lock().push(query);
         drop(self.query_lock.read().await);
+        *self.completed_query_count.lock() += 1;
         let verdict = QueryOutcome::Verdict {
             responders: 4,
             members_counted: 4,
