@@ -48,6 +48,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    abort_on_panic();
     let (mut log_guard, mut is_node) = (None, false);
     let result = run_cli(&mut log_guard, &mut is_node);
     let exit_code = match result {
@@ -65,6 +66,15 @@ fn main() -> ExitCode {
         false => write_last_lines(),
     }
     exit_code
+}
+
+/// A release build aborts anyway. A test build would unwind, and Tokio would hide the crash.
+fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
 }
 
 fn run_cli(log_guard: &mut Option<WorkerGuard>, is_node: &mut bool) -> anyhow::Result<()> {

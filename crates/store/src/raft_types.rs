@@ -118,6 +118,9 @@ pub(crate) struct Command {
     /// The expiry cursor moves towards this time after the operations. `None` if the leader does not know the time.
     pub unix_time_ms: Option<i64>,
     pub operations: Arc<Vec<Operation>>,
+    /// Whether `operations` is omitted to save memory, so that the state machine must read the entry again.
+    #[serde(skip)]
+    pub is_unloaded: bool,
 }
 
 impl fmt::Display for Command {

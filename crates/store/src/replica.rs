@@ -28,14 +28,16 @@ use crate::storage::Storage;
 use crate::storage::expiry::split_by_due_reports;
 use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
 
-pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = 300;
+/// A third of the leader's lease, as `openraft` advises.
+pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = ELECTION_TIMEOUT_MAX_MS / 3;
 /// A follower campaigns after `ELECTION_TIMEOUT_MAX_MS` of silence plus a random timeout.
 const ELECTION_TIMEOUT_MIN_MS: u64 = 320;
 const ELECTION_TIMEOUT_MAX_MS: u64 = 600;
 /// The longest silence of a leader before a follower campaigns.
 pub(crate) const MAX_ELECTION_DELAY_MS: u64 = 2 * ELECTION_TIMEOUT_MAX_MS;
 /// `openraft` refuses writes while its last acknowledged heartbeat is older than the election timeout.
-pub(crate) const MAX_QUORUM_ROUND_TRIP_MS: u64 = ELECTION_TIMEOUT_MAX_MS - HEARTBEAT_INTERVAL_MS;
+/// Each heartbeat waits for the last, so that age reaches two round trips.
+pub(crate) const MAX_QUORUM_ROUND_TRIP_MS: u64 = ELECTION_TIMEOUT_MAX_MS / 2;
 
 /// After a candidate's own sync: the voters' syncs, the winner's, and the followers' of the result.
 /// The random part separates the next candidates by more than one sync.
@@ -45,10 +47,10 @@ const DEFERRAL_AFTER_TRANSFER: Duration = Duration::from_secs(2);
 /// A larger write amortizes its own commit.
 const MAX_PACED_WRITE_BYTES: usize = 64 << 10;
 
-// A follower asks for a lease on every second heartbeat and gets it on the next, so its lease is up
-// to two intervals old at the leader's last heartbeat. It must outlast an election and a split vote.
+// A follower asks for a lease on every third heartbeat and gets it on the next, so its lease is up
+// to three intervals old at the leader's last heartbeat. It must outlast an election and a split vote.
 const _: () = assert!(
-    2 * HEARTBEAT_INTERVAL_MS + 3 * ELECTION_TIMEOUT_MAX_MS < LEASE_DURATION.as_millis() as u64
+    3 * HEARTBEAT_INTERVAL_MS + 3 * ELECTION_TIMEOUT_MAX_MS < LEASE_DURATION.as_millis() as u64
 );
 
 pub(crate) struct Replica {
@@ -366,6 +368,7 @@ impl Replica {
 
     pub(crate) fn create_command(&self, node: &Node, operations: Arc<Vec<Operation>>) -> Command {
         Command {
+            is_unloaded: false,
             unix_time_ms: node.get_unix_time_ms(),
             operations,
         }

@@ -41,6 +41,7 @@ pub(crate) fn create_entry(
     operations: Vec<Operation>,
 ) -> Entry {
     let command = Command {
+        is_unloaded: false,
         unix_time_ms,
         operations: Arc::new(operations),
     };

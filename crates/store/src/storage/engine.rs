@@ -15,6 +15,9 @@ const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 /// A smaller memtable is not worth a table file.
 const MIN_FLUSH_BYTES: u64 = 256 << 10;
+/// A lone worker rotates no memtable during a compaction, so memory has no bound, and it can block
+/// on its own full queue (`journal/library-mismatches.md`).
+const WORKER_COUNT: usize = 2;
 const MAX_CACHED_FILES: usize = 256;
 /// No checksum covers a journal's sequence numbers, and `fjall` panics when they reach 2^63.
 const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
@@ -46,7 +49,7 @@ pub(super) fn create_database(path: &Path, cache_bytes: u64) -> io::Result<Datab
     create_private_directory(path)?;
     Database::builder(path)
         .cache_size(cache_bytes)
-        .worker_threads(1)
+        .worker_threads(WORKER_COUNT)
         .max_journaling_size(MAX_JOURNAL_BYTES)
         .max_cached_files(Some(MAX_CACHED_FILES))
         .open()
@@ -101,5 +104,30 @@ pub(super) fn convert_error(error: fjall::Error) -> io::Error {
         fjall::Error::Io(error) | fjall::Error::Storage(LsmError::Io(error)) => error,
         fjall::Error::Poisoned | fjall::Error::Locked => io::Error::other(error),
         _ => create_corruption_error(error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memtables_stay_bounded_during_compactions() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = create_database(directory.path(), 1 << 20).unwrap();
+        let keyspace = create_keyspace(&database, "rows").unwrap();
+        for _ in 0..80_000 {
+            let mut batch = database.batch().durability(Some(PersistMode::Buffer));
+            for _ in 0..30 {
+                batch.insert(
+                    &keyspace,
+                    rand::random::<[u8; 24]>(),
+                    rand::random::<[u8; 80]>(),
+                );
+            }
+            batch.commit().unwrap();
+            // Writes stop at four sealed memtables, each of which can exceed its limit a little.
+            assert!(database.write_buffer_size() < 8 * MAX_MEMTABLE_BYTES);
+        }
     }
 }

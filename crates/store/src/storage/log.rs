@@ -10,6 +10,8 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{Stream, stream};
+use itertools::Itertools;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
@@ -24,6 +26,8 @@ use crate::recovery::attestation::Attestor;
 
 /// Entries after the first are added to a replication request only up to this size.
 const MAX_REPLICATION_BYTES: u64 = 1 << 20;
+/// The state machine reads the further entries of a batch itself, one at a time.
+pub(super) const MAX_APPLY_BATCH_BYTES: usize = 8 << 20;
 /// Durable entries that stay in memory for replication and apply.
 const CACHED_ENTRY_COUNT: usize = 32;
 const MAX_QUEUED_WRITES: usize = 1024;
@@ -199,10 +203,11 @@ async fn run_group_commit(
     }
 }
 
-impl RaftLogReader<Types> for LogStore {
-    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
-        &mut self,
-        range: R,
+impl LogStore {
+    async fn read_entries(
+        &self,
+        range: impl RangeBounds<u64>,
+        max_loaded_bytes: usize,
     ) -> io::Result<Vec<Entry>> {
         let (on_disk, in_memory) = {
             let cache = self.cache.lock();
@@ -232,10 +237,28 @@ impl RaftLogReader<Types> for LogStore {
         let database = self.database.clone();
         let mut entries = self
             .disk
-            .run(move || database.read_entries(on_disk))
+            .run(move || database.read_entries(on_disk, max_loaded_bytes))
             .await?;
         entries.extend(in_memory);
         Ok(entries)
+    }
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        self.read_entries(range, usize::MAX).await
+    }
+
+    /// `openraft` collects this stream for the state machine, with all entries by which that lags.
+    async fn entries_stream<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> impl Stream<Item = io::Result<Entry>> + Send {
+        let entries = self.read_entries(range, MAX_APPLY_BATCH_BYTES).await;
+        stream::iter(std::iter::once(entries).flatten_ok())
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use openraft::EntryPayload;
 use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 
@@ -92,11 +93,33 @@ impl LogDatabase {
         })
     }
 
-    pub(super) fn read_entries(&self, range: Range<u64>) -> io::Result<Vec<Entry>> {
-        let version = self.rows.get_version();
+    /// The commands of the entries that start beyond `max_loaded_bytes` are returned unloaded.
+    pub(super) fn read_entries(
+        &self,
+        range: Range<u64>,
+        max_loaded_bytes: usize,
+    ) -> io::Result<Vec<Entry>> {
+        let (version, mut read_bytes) = (self.rows.get_version(), 0);
         scan_entries(&version, range)
-            .map(|row| decode(&row.value().map_err(convert_error)?))
+            .map(|row| {
+                let bytes = row.value().map_err(convert_error)?;
+                let mut entry: Entry = decode(&bytes)?;
+                if read_bytes > max_loaded_bytes
+                    && let EntryPayload::Normal(command) = &mut entry.payload
+                {
+                    (command.operations, command.is_unloaded) = (Default::default(), true);
+                }
+                read_bytes += bytes.len();
+                Ok(entry)
+            })
             .collect()
+    }
+
+    /// Reads the whole entry `log_id`, which the log must have.
+    pub(super) fn load_entry(&self, log_id: LogId) -> io::Result<Entry> {
+        let mut entries = self.read_entries(log_id.index..log_id.index + 1, usize::MAX)?;
+        (entries.pop().filter(|entry| entry.log_id == log_id))
+            .ok_or_else(|| io::Error::other(format!("the log lacks the committed entry {log_id}")))
     }
 
     /// Applies each group of writes atomically and in order, then makes all of them durable.

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::DiskExecutor;
 use super::directory::DataDirectory;
+use super::log_database::LogDatabase;
 use super::schema::Progress;
 use super::snapshot::{Snapshot, SnapshotData, SnapshotSource};
 use super::state::State;
@@ -42,14 +43,17 @@ struct Shared {
 pub(crate) struct StateMachine {
     shared: Arc<Shared>,
     session: u64,
+    /// Has the operations of unloaded commands.
+    log: LogDatabase,
     disk: DiskExecutor,
 }
 
 impl StateMachine {
-    pub(crate) async fn open(
+    pub(super) async fn open(
         directory: Arc<DataDirectory>,
         options: StoreOptions,
         disk: DiskExecutor,
+        log: LogDatabase,
     ) -> io::Result<Self> {
         let open = move || {
             let path = match directory.find_state()? {
@@ -75,6 +79,7 @@ impl StateMachine {
         Ok(Self {
             shared: Arc::new(disk.run(open).await?),
             session: 0,
+            log,
             disk,
         })
     }
@@ -188,7 +193,11 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         let (mut batch, mut operation_count) = (Vec::new(), 0);
-        while let Some((entry, responder)) = entries.try_next().await? {
+        while let Some((mut entry, responder)) = entries.try_next().await? {
+            if matches!(&entry.payload, EntryPayload::Normal(command) if command.is_unloaded) {
+                let (log, log_id) = (self.log.clone(), entry.log_id);
+                entry = self.disk.run(move || log.load_entry(log_id)).await?;
+            }
             operation_count += 1;
             if let EntryPayload::Normal(command) = &entry.payload {
                 operation_count += command.operations.len();

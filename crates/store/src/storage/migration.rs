@@ -135,6 +135,7 @@ fn convert_log_row(key: &[u8], value: Slice) -> io::Result<Option<Slice>> {
             operations,
             ..
         } => EntryPayload::Normal(Command {
+            is_unloaded: false,
             unix_time_ms,
             operations: Arc::new(
                 operations

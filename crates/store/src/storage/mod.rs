@@ -90,9 +90,13 @@ impl DiskExecutor {
         &self,
         operation: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let result = tokio::task::spawn_blocking(operation)
-            .await
-            .unwrap_or_else(|error| Err(io::Error::other(error)));
+        let result =
+            tokio::task::spawn_blocking(operation)
+                .await
+                .unwrap_or_else(|error| match error.try_into_panic() {
+                    Ok(payload) => std::panic::resume_unwind(payload),
+                    Err(cancellation) => Err(io::Error::other(cancellation)),
+                });
         result.inspect_err(|error| self.record_failure(error))
     }
 
@@ -151,15 +155,15 @@ impl Storage {
         let migrated = directory.clone();
         disk.run(move || migration::migrate_directory(&migrated))
             .await?;
-        let (log, machine) = tokio::join!(
-            LogStore::open(directory.clone(), disk.clone()),
-            StateMachine::open(directory, options.clone(), disk.clone())
-        );
-        Ok(Self {
-            log: log?,
-            machine: machine?,
-            disk,
-        })
+        let log = LogStore::open(directory.clone(), disk.clone()).await?;
+        let machine = StateMachine::open(
+            directory,
+            options.clone(),
+            disk.clone(),
+            log.database.clone(),
+        )
+        .await?;
+        Ok(Self { log, machine, disk })
     }
 
     /// Reads both databases in full, and records a failure if a table is corrupt.

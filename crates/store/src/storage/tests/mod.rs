@@ -1,5 +1,6 @@
 //! Tests of storage without a group.
 
+mod apply_batches;
 mod disk_faults;
 mod formats;
 mod large_transactions;
@@ -121,6 +122,12 @@ async fn previous_run_cannot_apply_after_a_freeze() {
     );
     assert_eq!(storage.machine.get_current().progress.applied, None);
     assert_eq!(storage.disk.get_failure(), None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a bug")]
+async fn panic_of_a_disk_operation_is_not_taken_for_a_disk_error() {
+    let _: io::Result<()> = DiskExecutor::default().run(|| panic!("a bug")).await;
 }
 
 #[test]
