@@ -89,16 +89,6 @@ pub trait MemberBackend: NodeBackend {
     /// it maps payment references to query IDs.
     fn get_member_secret(&self) -> [u8; 32];
 
-    /// Returns whether a release before 0.5.0 may have decided query IDs.
-    fn may_have_earlier_answers(&self) -> bool {
-        true
-    }
-
-    /// Returns whether query IDs may have been decided under normalization version 1.
-    fn has_used_normalization_version_1(&self) -> bool {
-        false
-    }
-
     /// Returns the refusal for a query that arrives now, if the node is shedding load.
     ///
     /// Called once per query, before its identifiers are normalized. If it returns `None`,

@@ -50,8 +50,6 @@ pub enum InvalidIdentifier {
         "the device ID is an IMEI, MAC address, UUID or UDID with unusual separators; give its digits without separators"
     )]
     DeviceSeparators,
-    #[error("the hexadecimal device ID mixes upper and lower case; write it in one of them")]
-    DeviceLetterCase,
 
     #[error("the IBAN does not start with the code of a country that has IBANs")]
     IbanCountry,

@@ -16,10 +16,10 @@
 mod account;
 mod aliases;
 mod device;
+mod device_forms;
 mod device_text;
 mod e164;
 mod email;
-mod equivalents;
 mod error;
 mod ip;
 mod phone;
@@ -27,7 +27,6 @@ mod placeholders;
 mod text;
 mod types;
 
-pub use equivalents::add_equivalents;
 pub use error::InvalidIdentifier;
 pub use placeholders::is_missing_value;
 pub use text::is_floating_point_number;
@@ -35,7 +34,7 @@ pub use types::{IdentifierType, NormalizedIdentifier, UnknownIdentifierType};
 
 /// Version of the rules in this crate. It must increase, together with the version of the query
 /// protocol, whenever an accepted value gets different bytes.
-pub const NORMALIZATION_VERSION: u16 = 2;
+pub const NORMALIZATION_VERSION: u16 = 3;
 
 /// The versions under which a consortium may have been founded. Stores migrate to the last.
 pub const SUPPORTED_VERSIONS: std::ops::RangeInclusive<u16> = 1..=NORMALIZATION_VERSION;
@@ -48,13 +47,13 @@ pub const MAX_VALUE_BYTES: usize = 1024;
 pub enum Rules {
     /// The rules for new input.
     Current,
-    /// The rules for new input of release 0.4.0, on which its answers to queries depend.
+    /// The rules for new input of release 0.4.0, on which the IDs of its imports depend.
     Release0_4,
-    /// The rules for new input of release 0.3.0, on which its answers to queries depend.
+    /// The rules for new input of release 0.3.0, on which the IDs of its imports depend.
     Release0_3,
     /// Current forms, but also accepts what only earlier releases accepted and may have saved.
     Stored,
-    /// The forms of version 1, on which its query fingerprints and all derived report IDs depend.
+    /// The forms of version 1, on which derived report IDs depend.
     Version1,
 }
 
@@ -107,7 +106,6 @@ impl Rules {
                 _ => {}
             }
         }
-        // These come last, because an earlier release's error is part of its answers.
         if self == Self::Current {
             match identifier_type {
                 IdentifierType::Phone => {
@@ -120,7 +118,9 @@ impl Rules {
                 }
                 IdentifierType::Email => email::check_no_adjacent_text(&folded, preferred.value())?,
                 IdentifierType::Device => {
-                    equivalents::check_accepted_form(preferred.value())?;
+                    if let Some(canonical) = device_forms::find_canonical_form(preferred.value()) {
+                        device_forms::check_usual_separators(preferred.value(), &canonical)?;
+                    }
                     device_text::check_single_serial_number(preferred.value())?;
                     device_text::check_unaltered_id(preferred.value())?;
                     placeholders::check_not_pending(preferred.value())?;
@@ -132,7 +132,10 @@ impl Rules {
                 _ => {}
             }
         }
-        Ok(preferred)
+        Ok(match self {
+            Self::Current | Self::Stored => preferred.resolve_device_form().unwrap_or(preferred),
+            _ => preferred,
+        })
     }
 }
 

@@ -25,7 +25,7 @@ fn assert_rejected(identifier_type: IdentifierType, expected: InvalidIdentifier,
         for spelling in [&value, saved.value()] {
             assert_eq!(
                 normalize_under(Rules::Stored, spelling).as_ref(),
-                Ok(&saved),
+                Ok(&saved.to_current_form()),
                 "{value}"
             );
         }

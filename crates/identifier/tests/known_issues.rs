@@ -33,9 +33,3 @@ fn known_issue_two_phone_numbers_are_read_as_one() {
 fn known_issue_a_truncated_phone_number_is_accepted() {
     assert_matches_or_rejected(Phone, "+49 30 123456", "+49 30 12345");
 }
-
-#[test]
-#[should_panic(expected = "DeviceLetterCase")]
-fn known_issue_a_capitalized_prefix_of_hexadecimal_letters_is_rejected() {
-    normalize(Device, "Acc-12345678", None).unwrap();
-}

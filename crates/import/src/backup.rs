@@ -353,7 +353,7 @@ fn validate_report(report: &ReportRequest) -> Result<ValidReport, FieldError> {
         normalize_identifiers(&report.identifiers, MAX_EXPORTED_IDENTIFIERS, Rules::Stored)?;
     if identifiers.len() > MAX_REPORT_IDENTIFIERS {
         for identifier in std::mem::take(&mut identifiers) {
-            if identifier.find_equivalent(&identifiers).is_none() {
+            if !identifiers.contains(&identifier) {
                 identifiers.push(identifier);
             }
         }

@@ -4,8 +4,6 @@ use std::collections::HashSet;
 use std::hash::BuildHasher;
 use std::path::Path;
 
-use nilhaven_identifier::add_equivalents;
-
 use crate::ImportError;
 use crate::backup::{BackupReader, parse_entries};
 
@@ -23,8 +21,7 @@ pub(crate) fn check_import_budget(path: &Path, remaining_count: u64) -> Result<(
     let mut reader = BackupReader::open(path)?;
     let (mut recent_hashes, mut required_count) = (HashSet::new(), 0);
     while let Some(lines) = reader.read_batch()? {
-        for mut report in parse_entries(&lines)?.0 {
-            add_equivalents(&mut report.identifiers);
+        for report in parse_entries(&lines)?.0 {
             for identifier in report.identifiers {
                 let hash = recent_hashes.hasher().hash_one(identifier);
                 required_count += u64::from(recent_hashes.insert(hash));

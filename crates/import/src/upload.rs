@@ -144,10 +144,7 @@ impl Uploader {
             while identifier_count < self.pacer.get_batch_identifiers()
                 && let Some(report) = remaining.next()
             {
-                // The node also evaluates the other forms of a device ID.
-                identifier_count += (report.identifiers.iter())
-                    .map(|identifier| 1 + identifier.list_equivalents().len())
-                    .sum::<usize>();
+                identifier_count += report.identifiers.len();
                 batch.reports.push(report.into());
             }
             sleep_until(self.pacer.reserve_quota(identifier_count, Instant::now())).await;

@@ -37,8 +37,6 @@ pub struct Manifests<S> {
     /// The signed file of each version, from version 1.
     files: Mutex<Vec<Bytes>>,
     latest_version: AtomicU32,
-    /// Whether version 1 authenticates sums, so that no release before 0.5.0 can read the chain.
-    pub has_always_authenticated_sums: bool,
     versions: watch::Sender<Versions<S>>,
     /// Held during an installation.
     installation: Arc<Semaphore>,
@@ -82,8 +80,6 @@ impl<S: Send + Sync + 'static> Manifests<S> {
                     .collect(),
             ),
             latest_version: AtomicU32::new(chain.len() as u32),
-            has_always_authenticated_sums: (chain.first())
-                .is_some_and(|signed| signed.manifest().authenticates_sums),
             versions: watch::Sender::new(versions),
             installation: Arc::new(Semaphore::new(1)),
             relay: Mutex::default(),

@@ -53,8 +53,6 @@ pub(crate) struct Node {
     pub write_gate: RwLock<Option<WriteGate>>,
     /// See [`crate::Store::set_levels_withheld`].
     pub are_levels_withheld: AtomicBool,
-    /// See [`crate::Store::take_equivalents_scan_request`].
-    pub is_equivalents_scan_requested: AtomicBool,
     pub relay_check: RwLock<crate::handover::RelayCheck>,
     pub expiry_check: ExpiryCheck,
     pub unix_clock: RwLock<UnixClock>,

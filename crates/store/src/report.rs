@@ -8,7 +8,6 @@ use std::fmt;
 use nilhaven_api::{Category, FIRST_REVISION, ValidReport};
 pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
-use nilhaven_identifier::add_equivalents;
 use nilhaven_index::Features;
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +23,8 @@ const MAX_REPORT_BYTES: usize = 1 << 20;
 /// A normalized and tokenized fraud report.
 #[derive(Clone, PartialEq, Eq)]
 pub struct StoredReport {
-    /// What the client sent. The identifiers are kept so that tokens can be recomputed, and their
-    /// [other forms](add_equivalents) may follow them.
+    /// What the client sent. The identifiers are kept so that tokens can be recomputed, and in a
+    /// report from before normalization version 3, [other forms](Self::find_reported_form) may follow them.
     pub content: ValidReport,
     /// The token of each identifier, in the same order.
     pub tokens: Vec<Token>,
@@ -77,7 +76,13 @@ impl StoredReport {
     /// another form of it.
     pub fn find_reported_form(&self, index: usize) -> Option<usize> {
         let identifiers = &self.content.identifiers;
-        identifiers[index].find_equivalent(&identifiers[..index])
+        let added = &identifiers[index];
+        let resolved = added.resolve_device_form();
+        let canonical = resolved.as_ref().unwrap_or(added);
+        identifiers[..index].iter().position(|reported| {
+            reported != added
+                && reported.resolve_device_form().as_ref().unwrap_or(reported) == canonical
+        })
     }
 
     /// Compares what the client sent. Identifier order and tokens are not part of that, and
@@ -86,13 +91,9 @@ impl StoredReport {
     pub(crate) fn has_same_content(&self, other: &Self) -> bool {
         let (this, other) = (&self.content, &other.content);
         let list_current_forms = |report: &ValidReport| -> HashSet<_> {
-            let mut identifiers = Vec::from_iter(report.identifiers.iter().map(|identifier| {
-                identifier
-                    .resolve_alias()
-                    .unwrap_or_else(|| identifier.clone())
-            }));
-            add_equivalents(&mut identifiers);
-            identifiers.into_iter().collect()
+            (report.identifiers.iter())
+                .map(|identifier| identifier.to_current_form())
+                .collect()
         };
         this.category == other.category
             && this.confirmed_at_ms == other.confirmed_at_ms

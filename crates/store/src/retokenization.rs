@@ -1,13 +1,10 @@
 //! The operations with which a member migrates its reports to a new normalization version.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use crate::error::{StoreError, Unavailability};
 use crate::network::messages::Request;
-use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::report::StoredReport;
 use crate::storage::schema::NORMALIZATION_KEY;
@@ -64,38 +61,14 @@ impl Store {
         Ok(())
     }
 
-    /// Makes [`Store::take_equivalents_scan_request`] return `true` on the leader.
-    pub async fn request_equivalents_scan(&self) -> Result<(), StoreError> {
-        let send_request = |node: Arc<Node>| async move {
-            let timeout = node.get_request_timeout();
-            let call = |leader| node.links.call(leader, Request::ScanEquivalents, timeout);
-            node.get_replica()?.call_leader(call).await
-        };
-        Ok(self.run_on_store_thread(send_request).await?)
-    }
-
-    /// Returns whether a sibling has found a report that lacks a form since the previous call.
-    pub fn take_equivalents_scan_request(&self) -> bool {
-        (self.inner.node.is_equivalents_scan_requested).swap(false, Ordering::Relaxed)
-    }
-
-    /// Returns how long a write that has begun can take to reach the log.
-    pub fn get_request_timeout(&self) -> Duration {
-        self.inner.node.get_request_timeout()
-    }
-
-    /// Returns whether this node has seen that every report has all forms of its identifiers.
-    pub async fn has_equivalents_marker(&self) -> bool {
-        let directory = self.inner.node.directory.clone();
-        let read = move || directory.has_equivalents_marker();
-        (self.inner.runtime.spawn_blocking(read).await).unwrap_or(false)
-    }
-
-    /// Durably sets the result of [`Store::has_equivalents_marker`].
-    pub async fn set_equivalents_marker(&self, is_present: bool) -> io::Result<()> {
-        let directory = self.inner.node.directory.clone();
-        let write = move || directory.set_equivalents_marker(is_present);
-        self.inner.runtime.spawn_blocking(write).await?
+    /// Returns whether, under release 0.5.0, every node has seen all reports with all forms of their
+    /// devices. One node's marker does not show that: a node without one may have saved a single form.
+    pub async fn has_all_equivalents_markers(&self) -> bool {
+        let node = &self.inner.node;
+        let timeout = node.get_request_timeout();
+        let fetch_marker = |&peer| (node.links).call(peer, Request::EquivalentsMarker, timeout);
+        let replies = futures::future::join_all(node.group.iter().map(fetch_marker)).await;
+        replies.iter().all(|reply| matches!(reply, Ok(true)))
     }
 
     /// The write gate waits for a publication, which cannot happen while levels are withheld.

@@ -147,7 +147,6 @@ impl Store {
             sweep_records: Default::default(),
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
-            is_equivalents_scan_requested: false.into(),
             relay_check: RwLock::new(Arc::new(|| true)),
             expiry_check: ExpiryCheck::default(),
             clock_source: RwLock::default(),

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream::FuturesUnordered};
 use nilhaven_api::limits::{MAX_DEADLINE_MS, MAX_QUERY_IDENTIFIERS};
 use nilhaven_api::{
     FieldError, IdentifierEntry, NormalizedIdentifier, ProblemCode, QueryRequest, QueryResponse,
@@ -18,11 +17,6 @@ use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::traffic::TrafficLog;
 use crate::{MemberBackend, QueryError, QueryOutcome, ValidQuery};
-
-/// How far the timestamp of a decided query ID can have been ahead of the committee's clock.
-const MAX_ID_LEAD_MS: u128 = 120_000;
-/// The other combinations of the forms of three UDIDs. Each costs one lookup after a conflict.
-const MAX_FORM_LOOKUPS: usize = 26;
 
 struct PreparedQuery {
     query_id: Uuid,
@@ -56,15 +50,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         body: &[u8],
         received_at: Instant,
     ) -> Result<Response, Rejection> {
-        let (query_id, outcome, skipped) = match self.run_query(body, received_at).await {
-            Ok(answer) => answer,
-            Err(rejection) => match Box::pin(self.find_earlier_answer(body, received_at)).await {
-                None if rejection.get_code() == ProblemCode::QueryIdConflict => {
-                    Box::pin(self.find_equivalent_answer(body, received_at)).await?
-                }
-                answer => answer.ok_or(rejection)?,
-            },
-        };
+        let (query_id, outcome, skipped) = self.run_query(body, received_at).await?;
         self.record_outcome(&outcome, received_at);
         let response = build_response(query_id, outcome, skipped);
         Ok(create_json_response(&response))
@@ -103,7 +89,12 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         let prepared = self.prepare_query(body, received_at)?;
         let outcome = match prepared.admission {
             Ok(query) => {
-                let result = self.backend.query(query).await;
+                let mut result = self.backend.query(query).await;
+                if matches!(result, Err(QueryError::Conflict)) {
+                    result =
+                        Box::pin(self.retry_in_former_forms(body, prepared.query_id, received_at))
+                            .await;
+                }
                 result.map_err(|error| reject_query(error, prepared.timestamp_field))?
             }
             Err(refusal) => refusal,
@@ -111,90 +102,34 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         Ok((prepared.query_id, outcome, prepared.skipped))
     }
 
-    /// Returns the answer that a rejected request got from an earlier release, in which its
-    /// identifiers were valid or had another fingerprint.
-    async fn find_earlier_answer(
+    /// Returns the stored answer to the same identifiers in the forms of normalization version 2 or 1.
+    async fn retry_in_former_forms(
         &self,
         body: &[u8],
+        query_id: Uuid,
         received_at: Instant,
-    ) -> Option<(Uuid, QueryOutcome, SkippedIdentifiers)> {
-        let request: QueryRequest<&RawValue> = parse_json(body).ok()?;
-        let now_unix_ms = self.backend.get_unix_ms();
-        let query_id = self
-            .resolver
-            .resolve_query_id(&request, || now_unix_ms)
-            .ok()?;
-        // A sibling may have run an earlier release for any time after this node's upgrade.
-        let may_be_retry = (request.query_id.is_some() || request.payment_id.is_some())
-            && query_id.as_u128() >> 80 <= u128::from(now_unix_ms) + MAX_ID_LEAD_MS;
-        if !may_be_retry || !self.backend.may_have_earlier_answers() {
-            return None;
-        }
-        let may_be_version_1 =
-            self.backend.has_used_normalization_version_1() && request.skip_invalid != Some(true);
-        let earlier_rules = [
-            Some(Rules::Release0_4),
-            Some(Rules::Release0_3),
-            may_be_version_1.then_some(Rules::Version1),
-        ];
-        let mut tried = Vec::from_iter(normalize_query(&request, Rules::Current, &mut Vec::new()));
-        for rules in earlier_rules.into_iter().flatten() {
-            let mut skipped = Vec::new();
-            let identifiers = normalize_query(&request, rules, &mut skipped).ok();
-            let Some(identifiers) = identifiers.filter(|list| !tried.contains(list)) else {
-                continue;
-            };
-            tried.push(identifiers.clone());
+    ) -> Result<QueryOutcome, QueryError> {
+        let request: QueryRequest<&RawValue> = parse_json(body).or(Err(QueryError::Conflict))?;
+        let mut lists = Vec::from_iter(
+            [Rules::Current, Rules::Release0_4, Rules::Version1]
+                .into_iter()
+                .filter_map(|rules| list_valid_forms(&request, rules)),
+        );
+        lists.dedup();
+        for identifiers in lists.into_iter().skip(1) {
             let query = ValidQuery {
                 query_id,
                 identifiers,
-                deadline: validate_deadline(request.deadline_ms).ok()?,
+                deadline: validate_deadline(request.deadline_ms).unwrap_or_default(),
                 received_at,
                 is_retry_only: true,
             };
-            if let Ok(outcome) = self.backend.query(query).await {
-                return Some((query_id, outcome, skipped));
-            }
-        }
-        None
-    }
-
-    /// Returns the answer that a conflicting request got with other forms of its devices. The
-    /// conflict stands only if every lookup confirms it.
-    async fn find_equivalent_answer(
-        &self,
-        body: &[u8],
-        received_at: Instant,
-    ) -> Result<(Uuid, QueryOutcome, SkippedIdentifiers), Rejection> {
-        let request: QueryRequest<&RawValue> = parse_json(body)?;
-        let deadline = validate_deadline(request.deadline_ms)?;
-        let query_id = (self.resolver).resolve_query_id(&request, || self.backend.get_unix_ms())?;
-        let mut skipped = Vec::new();
-        let identifiers = normalize_query(&request, Rules::Current, &mut skipped)?;
-        let mut lookups: FuturesUnordered<_> = (list_other_combinations(&identifiers).into_iter())
-            .map(|identifiers| {
-                self.backend.query(ValidQuery {
-                    query_id,
-                    identifiers,
-                    deadline,
-                    received_at,
-                    is_retry_only: true,
-                })
-            })
-            .collect();
-        let mut result = Err(QueryError::Conflict);
-        while let Some(lookup) = lookups.next().await {
-            match lookup {
+            match self.backend.query(query).await {
                 Err(QueryError::Conflict) => {}
-                Err(_)
-                | Ok(QueryOutcome::Refusal {
-                    is_final: false, ..
-                }) => result = lookup,
-                Ok(outcome) => return Ok((query_id, outcome, skipped)),
+                result => return result,
             }
         }
-        let outcome = result.map_err(|error| reject_query(error, get_timestamp_field(&request)))?;
-        Ok((query_id, outcome, skipped))
+        Err(QueryError::Conflict)
     }
 
     fn prepare_query(&self, body: &[u8], received_at: Instant) -> Result<PreparedQuery, Rejection> {
@@ -208,7 +143,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             Some(refusal) => Err(refusal),
             None => Ok(ValidQuery {
                 query_id,
-                identifiers: normalize_query(&request, Rules::Current, &mut skipped)?,
+                identifiers: normalize_query(&request, &mut skipped)?,
                 is_retry_only: false,
                 deadline,
                 received_at,
@@ -230,21 +165,19 @@ fn get_timestamp_field(request: &QueryRequest<&RawValue>) -> &'static str {
     }
 }
 
-/// Returns up to [`MAX_FORM_LOOKUPS`] lists that differ from `identifiers` only in forms of devices.
-fn list_other_combinations(identifiers: &[NormalizedIdentifier]) -> Vec<Vec<NormalizedIdentifier>> {
-    let mut combinations = vec![identifiers.to_vec()];
-    for (index, identifier) in identifiers.iter().enumerate() {
-        let previous_count = combinations.len();
-        for form in identifier.list_equivalents() {
-            for previous_index in 0..previous_count {
-                let mut combination = combinations[previous_index].clone();
-                combination[index] = form.clone();
-                combinations.push(combination);
-            }
-        }
-        combinations.truncate(1 + MAX_FORM_LOOKUPS);
-    }
-    combinations.split_off(1)
+/// Returns the form under `rules` of each identifier that is valid today. If `rules` decided which ones
+/// are skipped, a corrected query could match the answer to the uncorrected one.
+fn list_valid_forms(
+    request: &QueryRequest<&RawValue>,
+    rules: Rules,
+) -> Option<Vec<NormalizedIdentifier>> {
+    let entries = request.identifiers.iter().enumerate();
+    let forms = entries.filter_map(|(index, entry)| {
+        let identifier = parse_array_entry(entry, "identifiers", index).ok()?;
+        normalize_identifier(&identifier, index, Rules::Current).ok()?;
+        Some(normalize_identifier(&identifier, index, rules).ok())
+    });
+    forms.collect()
 }
 
 fn validate_deadline(deadline_ms: Option<u32>) -> Result<Option<Duration>, FieldError> {
@@ -263,14 +196,14 @@ type SkippedIdentifiers = Vec<(usize, FieldError)>;
 /// Returns at least one valid identifier, and appends those that it skips to `skipped`.
 fn normalize_query(
     request: &QueryRequest<&RawValue>,
-    rules: Rules,
     skipped: &mut SkippedIdentifiers,
 ) -> Result<Vec<NormalizedIdentifier>, FieldError> {
     check_identifier_count(request.identifiers.len(), MAX_QUERY_IDENTIFIERS)?;
     let mut valid = Vec::with_capacity(request.identifiers.len());
     for (index, entry) in request.identifiers.iter().enumerate() {
         let parsed = parse_array_entry(entry, "identifiers", index);
-        match parsed.and_then(|identifier| normalize_identifier(&identifier, index, rules)) {
+        match parsed.and_then(|identifier| normalize_identifier(&identifier, index, Rules::Current))
+        {
             Ok(identifier) => valid.push(identifier),
             Err(error) if request.skip_invalid == Some(true) => skipped.push((index, error)),
             Err(error) => return Err(error),

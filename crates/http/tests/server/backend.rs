@@ -123,10 +123,6 @@ impl MemberBackend for MockBackend {
         })
     }
 
-    fn has_used_normalization_version_1(&self) -> bool {
-        true
-    }
-
     fn get_member_secret(&self) -> [u8; 32] {
         self.member_secret
     }

@@ -25,7 +25,7 @@ fn check_migration(identifier_type: IdentifierType, value: &str, country: Option
     let Ok(stored) = Rules::Version1.normalize(identifier_type, value, country) else {
         return;
     };
-    let migrated = stored.resolve_alias().unwrap_or_else(|| stored.clone());
+    let migrated = stored.to_current_form();
     if let Ok(current) = normalize(identifier_type, value, country) {
         assert_eq!(current.value(), migrated.value(), "{value:?}");
     }

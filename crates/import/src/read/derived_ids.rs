@@ -88,18 +88,41 @@ fn may_affect_other_rows(Cell { field, text, .. }: &Cell) -> bool {
     (Rules::Version1.normalize(identifier_type, text, None)).is_ok_and(|form| {
         is_missing_value(text)
             || form.resolve_alias().is_some()
-            || !form.list_equivalents().is_empty()
+            || form.resolve_device_form().is_some()
+            || select_lowest_form(&form) != form
     })
 }
 
 /// Returns an ID that is equal for all aliases, unless `parsed` lacks a cell or needs a lookup.
 fn derive_content_id(parsed: &ParsedReport) -> Option<String> {
-    let select_form = |identifier: &NormalizedIdentifier| {
-        (identifier.list_equivalents().into_iter()).fold(identifier.clone(), Ord::min)
-    };
     let is_plain = parsed.dropped_cells.is_empty()
         && parsed.former_report_id.is_none()
         && parsed.misread_report_ids.is_empty();
-    let identifiers = parsed.report.identifiers.iter().map(select_form);
+    let identifiers = parsed.report.identifiers.iter().map(select_lowest_form);
     is_plain.then(|| derive_report_id(&parsed.report, identifiers.collect()))
+}
+
+/// Returns the lowest of the forms that the canonical `identifier` had in normalization version 2: upper
+/// case, and with a UDID's hyphen. It determines which row gives its ID to the others.
+fn select_lowest_form(identifier: &NormalizedIdentifier) -> NormalizedIdentifier {
+    if identifier.identifier_type() != IdentifierType::Device {
+        return identifier.clone();
+    }
+    let upper_case = identifier.value().to_ascii_uppercase();
+    let hyphenated =
+        (upper_case.split_at_checked(8)).map(|(chip_id, rest)| [chip_id, "-", rest].concat());
+    (hyphenated.into_iter().chain([upper_case]))
+        .filter_map(|value| {
+            Rules::Version1
+                .normalize(IdentifierType::Device, &value, None)
+                .ok()
+        })
+        .filter(|form| form.resolve_device_form().as_ref() == Some(identifier))
+        .filter(|form| {
+            Rules::Current
+                .normalize(IdentifierType::Device, form.value(), None)
+                .is_ok()
+                && form.resolve_alias().is_none()
+        })
+        .fold(identifier.clone(), Ord::min)
 }

@@ -107,14 +107,12 @@ impl RowValues {
             normalize_for_upload(identifier_type, &value, country).or_else(|cause| {
                 let cause = format!("{identifier_type}: {cause}");
                 // An export has what earlier releases accepted.
-                let is_exported = |identifier: &NormalizedIdentifier| {
-                    self.is_exact
-                        || self.has_export_header
-                            && identifier.value() == text
-                            && (Rules::Release0_4.normalize(identifier_type, text, None)).is_ok()
-                };
+                let is_exported = self.is_exact
+                    || self.has_export_header
+                        && (Rules::Release0_4.normalize(identifier_type, text, None))
+                            .is_ok_and(|former| former.value() == text);
                 match Rules::Stored.normalize(identifier_type, &value, country) {
-                    Ok(identifier) if is_exported(&identifier) && !options.skip_invalid => {
+                    Ok(identifier) if is_exported && !options.skip_invalid => {
                         (identifiers.cause_if_new)
                             .get_or_insert(format!("{cause}; {REBUILD_ADVICE}"));
                         Ok(identifier)

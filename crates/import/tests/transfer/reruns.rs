@@ -22,7 +22,10 @@ fn count_live_reports(member: &SharedMember) -> usize {
 #[tokio::test]
 async fn the_rejection_of_a_row_that_release_0_4_saved_names_its_report() {
     let (client, member) = start_member().await;
-    let reports = insert_reports(&member, FORMER_REPORTS);
+    let mut reports = insert_reports(&member, FORMER_REPORTS);
+    // `Acc-12345678` is valid again, and its row keeps its ID.
+    let valid_id = reports.remove(5).report_id;
+    member.lock().reports.remove(&valid_id);
     let mut content = FORMER_FILE.to_owned();
     // The second iteration imports the file of rejected rows.
     for _ in 0..2 {
@@ -33,7 +36,8 @@ async fn the_rejection_of_a_row_that_release_0_4_saved_names_its_report() {
             assert_eq!(line.matches(&advice).count(), 1, "{line}");
         }
     }
-    assert_eq!(count_live_reports(&member), reports.len());
+    assert!(member.lock().reports.contains_key(&valid_id));
+    assert_eq!(count_live_reports(&member), reports.len() + 1);
 
     for report in &reports {
         client.retract_report(&report.report_id).await.unwrap();
@@ -44,7 +48,6 @@ async fn the_rejection_of_a_row_that_release_0_4_saved_names_its_report() {
         ("+05 30", "+05:30"),
         ("(PST)", "-08:00"),
         ("MSK+03", "+03"),
-        ("Acc-", "ACC-"),
         ("Lind,", "Lind "),
         ("O'Neil,", "O'Neil "),
         ("pending", ""),
@@ -54,7 +57,7 @@ async fn the_rejection_of_a_row_that_release_0_4_saved_names_its_report() {
     }
     for _ in 0..2 {
         assert_eq!(import_text(&client, &corrected).await.1, "");
-        assert_eq!(count_live_reports(&member), reports.len());
+        assert_eq!(count_live_reports(&member), reports.len() + 1);
     }
 }
 

@@ -169,7 +169,11 @@ async fn a_rebuild_takes_an_exported_report_that_is_invalid_today() {
         fs::write(&job.input_path, export_bytes(&client, format).await).unwrap();
         let (other_client, other_member) = start_member().await;
         run_job(&other_client, &job).await.unwrap();
-        assert_eq!(other_member.lock().reports, member.lock().reports);
+        let expected = create_report("a", IdentifierType::Device, "352099001761481");
+        assert_eq!(
+            other_member.lock().reports,
+            [("a".to_owned(), Some(expected))].into()
+        );
     }
 }
 

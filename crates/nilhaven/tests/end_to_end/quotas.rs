@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use nilhaven_setup::{ManifestChanges, QuotaChange};
+use nilhaven_store::build_initial_state;
 use serde_json::{Value, json};
 
 use crate::harness::{
     TestCluster, build_command, build_query, build_report, list_files, wait_until,
 };
+use crate::retokenization::create_version_1_report;
 
 /// Starts a cluster, and installs manifest version 2, which applies `quotas` to m00 alone.
 fn start_with_quotas(quotas: QuotaChange) -> TestCluster {
@@ -24,20 +26,14 @@ fn start_with_quotas(quotas: QuotaChange) -> TestCluster {
     cluster
 }
 
-const MEMBER_NODES: [&str; 5] = ["m00-0", "m00-1", "m00-2", "m00-3", "m00-4"];
-/// The node that [`start_with_missing_forms`] leaves stopped.
-const STOPPED_NODE: &str = MEMBER_NODES[4];
+const MEMBER_NODES: [&str; 3] = ["m00-0", "m00-1", "m00-2"];
 
-/// Installs the next version on every node but [`STOPPED_NODE`].
+/// Installs the next version on every node that has started.
 fn install_changes(cluster: &TestCluster, changes: &ManifestChanges) {
     let mut consortium = cluster.processes.get_prepared().consortium.clone();
     let signed = consortium.sign_successor(changes).unwrap();
     let file = signed.to_bytes();
-    for node in cluster
-        .file
-        .iter_nodes()
-        .filter(|node| node.name != STOPPED_NODE)
-    {
+    for node in cluster.file.iter_nodes().filter(|node| node.log.exists()) {
         let response = cluster.send(
             &node.name,
             "PUT",
@@ -343,22 +339,22 @@ fn format_udid(index: usize) -> String {
     format!("00008030-a{index:015x}")
 }
 
-/// Saves UDIDs at m00 in one form. The scan for their other forms starts once [`STOPPED_NODE`] runs.
-fn start_with_missing_forms() -> TestCluster {
-    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 5);
-    for name in MEMBER_NODES {
-        cluster.processes.stop_node(name).unwrap();
-        // Without this directory, a sibling that is down counts as release 0.4.0.
-        let data_directory = &cluster.file.find_node(name).unwrap().data_dir;
-        std::fs::remove_dir_all(data_directory.join("incoming-release-1")).unwrap();
-    }
-    cluster.restart_nodes(&MEMBER_NODES[..4]);
+fn start_without_m00() -> TestCluster {
+    TestCluster::start_selected(|_| {}, |name| !MEMBER_NODES.contains(&name))
+}
+
+/// Starts m00 on a store whose UDIDs lack their canonical form.
+fn start_with_missing_forms(cluster: &TestCluster) {
+    let prepared = cluster.processes.get_prepared();
+    let key = prepared.get_combined_key().unwrap();
     let udids = (0..UDID_REPORT_COUNT).map(format_udid);
-    let reports: Value = udids.map(|udid| build_report(&udid, &[&udid])).collect();
-    let body = json!({"reports": reports, "allowance": "import"}).to_string();
-    let response = cluster.send_until_available("m00-0", "POST", "/v1/reports/batch", &body);
-    assert_eq!(response.status, 200, "{response:?}");
-    cluster
+    let reports =
+        udids.map(|udid| create_version_1_report(&udid, &[&udid], |inputs| key.tokenize(inputs)));
+    build_initial_state(&prepared.get_data_directories(0), reports.collect(), None).unwrap();
+    for name in MEMBER_NODES {
+        cluster.processes.start_node(name).unwrap();
+        cluster.wait_for_log(name, "member node started");
+    }
 }
 
 fn wait_for_added_forms(cluster: &TestCluster) {
@@ -368,12 +364,12 @@ fn wait_for_added_forms(cluster: &TestCluster) {
 
 #[test]
 fn form_scan_without_an_import_quota_does_not_exhaust_the_query_quota() {
-    let cluster = start_with_missing_forms();
+    let cluster = start_without_m00();
     let mut changes = ManifestChanges::default();
     changes.quotas.members.push("m00".to_owned());
     (changes.quotas.oprf_per_s, changes.quotas.import_per_s) = (Some(200), Some(0));
     install_changes(&cluster, &changes);
-    cluster.restart_nodes(&[STOPPED_NODE]);
+    start_with_missing_forms(&cluster);
     wait_for_added_forms(&cluster);
     let logs = read_audit_logs(&cluster);
     assert_eq!(sum_usage(&logs, "m00", "oprf", "refused"), 0);
@@ -381,9 +377,9 @@ fn form_scan_without_an_import_quota_does_not_exhaust_the_query_quota() {
 
 #[test]
 fn form_scan_beyond_the_import_budget_is_a_fault_until_the_budget_rises() {
-    let cluster = start_with_missing_forms();
+    let cluster = start_without_m00();
     declare_import_volume(&cluster, "10");
-    cluster.restart_nodes(&[STOPPED_NODE]);
+    start_with_missing_forms(&cluster);
     let wait_for_fault_state = |expected: bool| {
         wait_until("the expected state of migration_stalled", || {
             let statuses =
@@ -400,9 +396,9 @@ fn form_scan_beyond_the_import_budget_is_a_fault_until_the_budget_rises() {
 
 #[test]
 fn former_leader_ends_its_form_scan_without_recording_completion() {
-    let cluster = start_with_missing_forms();
+    let cluster = start_without_m00();
     declare_import_volume(&cluster, "10");
-    cluster.restart_nodes(&[STOPPED_NODE]);
+    start_with_missing_forms(&cluster);
     // With the import budget spent, exactly the nodes that scan have this fault.
     let wait_for_scanning_node = |paused_node: Option<&str>| {
         wait_until("migration_stalled on exactly one node", || {
@@ -422,14 +418,14 @@ fn former_leader_ends_its_form_scan_without_recording_completion() {
     wait_for_scanning_node(Some(former_leader));
     cluster.processes.resume_node(former_leader).unwrap();
     wait_for_scanning_node(None);
-    let data_directory = &cluster.file.find_node(former_leader).unwrap().data_dir;
-    let marker = data_directory.join("incoming-release-1/equivalents");
-    assert!(
-        !marker.exists(),
-        "an interrupted scan has created {marker:?}"
-    );
+    for node in MEMBER_NODES {
+        let status = cluster.send(node, "GET", "/v1/status", "").text;
+        assert!(
+            status.contains("retokenized"),
+            "an interrupted scan counts as complete: {status}"
+        );
+    }
 
     declare_import_volume(&cluster, "100000");
     wait_for_added_forms(&cluster);
-    wait_until("the former leader's marker", || std::fs::metadata(&marker));
 }

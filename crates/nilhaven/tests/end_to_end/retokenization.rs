@@ -25,7 +25,7 @@ const REPORTS: [(&str, &[&str]); 3] = [
     ("invalid", &["<NA>"]),
 ];
 
-fn create_version_1_report(
+pub fn create_version_1_report(
     report_id: &str,
     devices: &[&str],
     tokenize: impl Fn(&[&[u8]]) -> Vec<Token>,

@@ -212,15 +212,6 @@ impl MemberBackend for Node {
         self.queries.state_copy.has_committee_time() || self.driver.lock_node().has_committee_time()
     }
 
-    fn may_have_earlier_answers(&self) -> bool {
-        !self.manifests.has_always_authenticated_sums
-    }
-
-    fn has_used_normalization_version_1(&self) -> bool {
-        let versions = self.manifests.get_versions();
-        versions.get_newest().manifest.normalization_version == 1
-    }
-
     fn get_member_secret(&self) -> [u8; 32] {
         *self.fingerprint_key.as_bytes()
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nilhaven_api::{ReportOutcome, ValidReport};
 use nilhaven_crypto::Token;
 use nilhaven_http::{ReportError, SavedReport};
-use nilhaven_identifier::{NormalizedIdentifier, add_equivalents};
+use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_protocol::message::{Allowance, Rejection};
 
 use nilhaven_store::{ReportRecord, StoreError, StoredReport, Unavailability};
@@ -30,13 +30,10 @@ impl Node {
     /// Saves `reports`, and returns once three nodes hold them durably.
     pub async fn tokenize_and_save(
         &self,
-        mut reports: Vec<ValidReport>,
+        reports: Vec<ValidReport>,
         allowance: Allowance,
         path: WritePath,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        for report in &mut reports {
-            add_equivalents(&mut report.identifiers);
-        }
         let identifiers = Vec::from_iter(reports.iter().flat_map(|report| &report.identifiers));
         let tokens = self.tokenize_reported(&identifiers, allowance).await?;
         let mut tokens = tokens.into_iter();

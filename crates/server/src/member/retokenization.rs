@@ -3,12 +3,12 @@
 //! Until that is complete no node of the member scores, so a verdict leaves the member out and says
 //! so, instead of missing a report whose token is outdated. See `journal/normalization-version-2.md`.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
 use nilhaven_api::ReportState;
 use nilhaven_crypto::Token;
-use nilhaven_identifier::{NORMALIZATION_VERSION, NormalizedIdentifier, add_equivalents};
+use nilhaven_identifier::{NORMALIZATION_VERSION, NormalizedIdentifier};
 use nilhaven_protocol::message::{Allowance, Rejection};
 use nilhaven_store::{MAX_EXPORT_PAGE_SIZE, Role, StoreError, StoredReport, Unavailability};
 use tokio::sync::Mutex;
@@ -19,17 +19,13 @@ use crate::member::node::Node;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_REPORTS: usize = 256;
-const SIBLING_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between two evaluations if `oprf_per_s` is 1 and `import_per_s` is 0. With their check
 /// elements, they take a quarter of the rate that queries use.
 const LIVE_INTERVAL_AT_UNIT_RATE: Duration = Duration::from_secs(8);
 /// The rest of the daily OPRF budget is reserved for queries and live reports.
 const MAX_DAILY_BUDGET_PERCENT: u8 = 50;
 
-/// Returns the identifiers that replace those of a report, or `None` if they stay.
-type Conversion = fn(&[NormalizedIdentifier]) -> Option<Vec<NormalizedIdentifier>>;
-
-/// The result of a [`Conversion`] on one page of the export.
+/// The result of [`convert_identifiers`] on one page of the export.
 struct ConversionPage {
     last_report_id: String,
     /// Each report that changes, after its new identifiers.
@@ -43,8 +39,8 @@ impl Node {
         loop {
             match self.store.get_normalization_version().await {
                 Ok(NORMALIZATION_VERSION) => break,
-                Ok(_) if self.store.get_status().role == Role::Leader => {
-                    match self.retokenize_store().await {
+                Ok(version) if self.store.get_status().role == Role::Leader => {
+                    match self.retokenize_store(version).await {
                         Ok(()) => continue,
                         Err(error) => tracing::warn!(%error, "retokenization will start over"),
                     }
@@ -55,12 +51,14 @@ impl Node {
             interval = MAX_POLL_INTERVAL.min(2 * interval);
         }
         self.store.set_levels_withheld(false);
-        self.complete_equivalents().await;
     }
 
     /// Reports that are saved during the scan already have the current version.
-    async fn retokenize_store(&self) -> Result<(), StoreError> {
-        let report_count = self.convert_reports(resolve_aliases).await?;
+    async fn retokenize_store(&self, stored_version: u16) -> Result<(), StoreError> {
+        let report_count = tokio::select! {
+            result = self.convert_reports() => result?,
+            () = self.wait_for_equivalents_markers(), if stored_version == 2 => 0,
+        };
         self.store
             .set_normalization_version(NORMALIZATION_VERSION)
             .await?;
@@ -72,57 +70,11 @@ impl Node {
         Ok(())
     }
 
-    /// Adds the other forms of their identifiers to the reports that release 0.4.0 saved, or that were
-    /// saved beside one of its nodes. The member scores meanwhile, because no token is removed.
-    async fn complete_equivalents(&self) {
-        let mut is_complete = self.store.has_equivalents_marker().await;
-        // A write that began beside such a node, or on it, must have ended.
-        let delay = 2 * self.store.get_request_timeout();
-        let mut scan_at = Instant::now() + delay;
-        loop {
-            tokio::time::sleep(SIBLING_POLL_INTERVAL).await;
-            let was_complete = is_complete;
-            is_complete &= !self.store.take_equivalents_scan_request();
-            if !is_complete && Instant::now() >= scan_at && self.store.check_history().is_ok() {
-                match self.scan_equivalents(delay).await {
-                    Ok(report_count) => {
-                        tracing::info!(
-                            report_count,
-                            "every report has all forms of its identifiers"
-                        );
-                        // A follower repeats its request if this scan has not satisfied it.
-                        self.store.take_equivalents_scan_request();
-                        is_complete = true;
-                    }
-                    Err(error) => {
-                        tracing::debug!(%error, "the scan for missing forms will start over");
-                        scan_at = Instant::now() + delay;
-                    }
-                }
-            }
-            if is_complete != was_complete
-                && let Err(error) = self.store.set_equivalents_marker(is_complete).await
-            {
-                tracing::warn!(%error, "cannot record the state of the scan for missing forms");
-            }
+    /// Returns once the markers show that every report has the forms of version 3, so that no scan is needed.
+    async fn wait_for_equivalents_markers(&self) {
+        while !self.store.has_all_equivalents_markers().await {
+            tokio::time::sleep(MAX_POLL_INTERVAL).await;
         }
-    }
-
-    /// Returns the number of reports that this node has changed, once every report has all forms. A
-    /// follower only checks them and asks the leader, so that no form is evaluated twice.
-    async fn scan_equivalents(&self, request_interval: Duration) -> Result<usize, StoreError> {
-        let mut after = None;
-        while self.store.get_status().role != Role::Leader {
-            match (self.read_page(after.clone(), add_missing_equivalents)).await? {
-                None => return Ok(0),
-                Some(page) if page.changes.is_empty() => after = Some(page.last_report_id),
-                Some(_) => {
-                    self.store.request_equivalents_scan().await?;
-                    tokio::time::sleep(request_interval).await;
-                }
-            }
-        }
-        self.convert_reports(add_missing_equivalents).await
     }
 
     async fn wait_for_leadership_loss(&self) {
@@ -131,12 +83,12 @@ impl Node {
         }
     }
 
-    /// Applies `convert` to every report that is not retracted, and returns how many have changed.
+    /// Applies [`convert_identifiers`] to every report that is not retracted, and returns how many have changed.
     /// If this node stops leading, it saves the reports that it has evaluated and returns an error.
-    async fn convert_reports(&self, convert: Conversion) -> Result<usize, StoreError> {
+    async fn convert_reports(&self) -> Result<usize, StoreError> {
         let (mut after, mut report_count) = (None, 0);
         let pacing_lock = Mutex::new(());
-        while let Some(page) = self.read_page(after, convert).await? {
+        while let Some(page) = self.read_page(after).await? {
             after = Some(page.last_report_id);
             let change_count = page.changes.len();
             let migrated: Vec<_> = futures::stream::iter(page.changes)
@@ -157,11 +109,7 @@ impl Node {
     }
 
     /// Returns `None` if no report ID follows `after`.
-    async fn read_page(
-        &self,
-        after: Option<String>,
-        convert: Conversion,
-    ) -> Result<Option<ConversionPage>, StoreError> {
+    async fn read_page(&self, after: Option<String>) -> Result<Option<ConversionPage>, StoreError> {
         let records = (self.store.export_reports(after, MAX_EXPORT_PAGE_SIZE)).await?;
         // A page takes milliseconds to check, and this thread also serves queries.
         let selection = tokio::task::spawn_blocking(move || {
@@ -170,7 +118,9 @@ impl Node {
                 changes: (records.into_iter())
                     .filter(|record| record.state != ReportState::Retracted)
                     .filter_map(|record| record.report)
-                    .filter_map(|report| Some((convert(&report.content.identifiers)?, report)))
+                    .filter_map(|report| {
+                        Some((convert_identifiers(&report.content.identifiers)?, report))
+                    })
                     .collect(),
             })
         });
@@ -247,8 +197,14 @@ fn resolve_aliases(saved: &[NormalizedIdentifier]) -> Option<Vec<NormalizedIdent
     Some(identifiers)
 }
 
-fn add_missing_equivalents(saved: &[NormalizedIdentifier]) -> Option<Vec<NormalizedIdentifier>> {
-    let mut identifiers = saved.to_vec();
-    add_equivalents(&mut identifiers);
-    (identifiers.len() > saved.len()).then_some(identifiers)
+/// Returns the identifiers that replace those of a report, or `None` if they stay.
+///
+/// The canonical form of a device follows the reported one, as in the reports that release 0.5.0 saved.
+fn convert_identifiers(saved: &[NormalizedIdentifier]) -> Option<Vec<NormalizedIdentifier>> {
+    let mut identifiers = resolve_aliases(saved).unwrap_or_else(|| saved.to_vec());
+    for index in 0..identifiers.len() {
+        let canonical = identifiers[index].resolve_device_form();
+        identifiers.extend(canonical.filter(|form| !identifiers.contains(form)));
+    }
+    (identifiers != saved).then_some(identifiers)
 }

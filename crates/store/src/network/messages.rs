@@ -80,9 +80,8 @@ pub(crate) enum Request {
     Recheck(BTreeSet<u64>),
     /// The response is the receiver's `LinkReport`.
     LinkReport,
-    /// Tells the leader that a report lacks a form of an identifier. The
-    /// response is empty.
-    ScanEquivalents,
+    /// The response is whether the receiver has the equivalents marker of release 0.5.0.
+    EquivalentsMarker,
 }
 
 #[derive(Serialize, Deserialize)]

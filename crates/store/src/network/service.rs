@@ -1,7 +1,6 @@
 //! Answers the requests of peers, and those that this node sends to itself.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc};
@@ -94,9 +93,10 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             encode_reply(Ok(()))
         }
         Request::LinkReport => encode_reply(Ok(LinkReport::measure(node).await)),
-        Request::ScanEquivalents => {
-            (node.is_equivalents_scan_requested).store(true, Ordering::Relaxed);
-            encode_reply(Ok(()))
+        Request::EquivalentsMarker => {
+            let directory = node.directory.clone();
+            let read = tokio::task::spawn_blocking(move || directory.has_equivalents_marker());
+            encode_reply(Ok(read.await.unwrap_or(false)))
         }
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {

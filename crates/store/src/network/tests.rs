@@ -206,7 +206,7 @@ fn requests_outside_the_fixture_keep_their_bytes() {
         [14, 9, 7, 2, 1, b'a']
     );
     assert_eq!(encode(&Request::Recheck([5, 3].into())), [15, 2, 3, 5]);
-    assert_eq!(encode(&Request::ScanEquivalents), [17]);
+    assert_eq!(encode(&Request::EquivalentsMarker), [17]);
 }
 
 #[test]

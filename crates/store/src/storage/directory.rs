@@ -9,7 +9,7 @@
 //! | `migrated/` | a converted `log/` and `state/`, until they have replaced the originals |
 //! | `HISTORY` | the history that the directory was last verified to hold |
 //! | `quarantine/`, `quarantine-N/` | the last and earlier contents that were corrupt or had diverged |
-//! | `incoming-release-1/` | the siblings' releases, and a marker once every report was seen to have all forms of its identifiers |
+//! | `incoming-release-1/` | release 0.5.0's marker that every report has all forms of its devices |
 //! | `DAMAGED` | present from a quarantine until the node has caught up again |
 
 use std::fs::{self, File};

@@ -84,10 +84,6 @@ pub fn build_initial_state(
             ),
         });
     }
-    let is_exact = (reports
-        .iter()
-        .flat_map(|report| &report.content.identifiers))
-    .all(|identifier| identifier.list_equivalents().is_empty());
     let mut built_state: Option<PathBuf> = None;
     for path in data_directories {
         let create_replica = || {
@@ -107,7 +103,6 @@ pub fn build_initial_state(
                     filler.unwrap_or(Filler { seed: 0, count: 0 }),
                 )?,
             }
-            directory.set_equivalents_marker(is_exact)?;
             directory.publish_state(incoming)
         };
         let state = create_replica().map_err(|source| StoreError::DataDirectory {
@@ -168,7 +163,9 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
     let mut identifiers = reports
         .iter()
         .flat_map(|report| &report.content.identifiers);
-    let is_outdated = identifiers.any(|identifier| identifier.resolve_alias().is_some());
+    let is_outdated = identifiers.any(|identifier| {
+        identifier.resolve_alias().is_some() || identifier.resolve_device_form().is_some()
+    });
     let normalization_version = if is_outdated {
         1
     } else {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use itertools::Itertools;
-use nilhaven_identifier::{IdentifierType, add_equivalents, normalize};
+use nilhaven_identifier::{IdentifierType, Rules};
 use nilhaven_scoring::messages::Item;
 use nilhaven_scoring::testing::{Status, TestService};
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
@@ -628,11 +628,18 @@ async fn wait_for_first_sweep(group: &Group) {
 /// Returns a report of a UDID in all its forms, whose tokens have the numbers from 0.
 fn create_udid_report() -> StoredReport {
     let mut report = create_report("udid", &[0]);
-    let udid = normalize(IdentifierType::Device, "00008030-001A2B3C4D5E802E", None);
+    let forms = [
+        "00008030-001A2B3C4D5E802E",
+        "00008030-001a2b3c4d5e802e",
+        "00008030001a2b3c4d5e802e",
+    ];
+    let parse_form = |form| {
+        Rules::Version1
+            .normalize(IdentifierType::Device, form, None)
+            .unwrap()
+    };
     let identifiers = &mut report.content.identifiers;
-    *identifiers = vec![udid.unwrap()];
-    add_equivalents(identifiers);
-    assert!(identifiers.len() > 1);
+    *identifiers = forms.map(parse_form).into();
     report.tokens = (0..identifiers.len() as u64).map(create_token).collect();
     report
 }

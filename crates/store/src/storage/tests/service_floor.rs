@@ -116,7 +116,8 @@ async fn another_form_of_a_device_is_also_scored_under_the_reported_token() {
     let mut report = create_report("case-1", &[1, 2]);
     let reported = Rules::Current.normalize(IdentifierType::Device, "1a2b-3c4d", None);
     report.content.identifiers = vec![reported.unwrap()];
-    nilhaven_identifier::add_equivalents(&mut report.content.identifiers);
+    let added = Rules::Version1.normalize(IdentifierType::Device, "1A2B-3C4D", None);
+    report.content.identifiers.push(added.unwrap());
     let entry = create_entry(0, Some(7), vec![Operation::Save(report)]);
     apply_entries(&mut storage.machine, vec![entry])
         .await
