@@ -61,7 +61,7 @@ def read_cases(path: Path) -> dict[str, int]:
 
 def start_server(scorer: Scorer, port: int) -> tuple[grpc.Server, int]:
     """Serves `scorer` on loopback, and returns the server and its port."""
-    server = grpc.server(ThreadPoolExecutor(max_workers=2), options=[("grpc.so_reuseport", 0)])
+    server = grpc.server(ThreadPoolExecutor(max_workers=8), options=[("grpc.so_reuseport", 0)])
     services.add_ScorerServicer_to_server(scorer, server)
     port = server.add_insecure_port(f"127.0.0.1:{port}")
     server.start()

@@ -37,8 +37,6 @@ def expect_failure(name, is_race=False):
 
 REPRODUCTIONS = [
     # The longest scripts start first.
-    expect_failure("hanging_identifier_blocks_rechecks", is_race=True),
-    expect_failure("failed_recheck_is_not_retried", is_race=True),
     expect_failure("later_clock_error_raises_loss_watermark", is_race=True),
     expect_failure("near_coordinator_misses_deadline", is_race=True),
     expect_failure("stale_history_number_blocks_reads", is_race=True),
@@ -49,7 +47,6 @@ REPRODUCTIONS = [
     expect_failure("follower_cut_from_leader_fails_reads", is_race=True),
     # The spent budget depends on which batches overlap.
     expect_failure("repeated_identifiers_pass_budget_check", is_race=True),
-    expect_failure("crash_after_new_level_keeps_old_level", is_race=True),
     expect_failure("uncovered_member_omits_cohort_mate"),
     expect_failure("holder_restart_ends_cover"),
     expect_failure("rolling_restart_omits_members", is_race=True),

@@ -46,8 +46,10 @@ pub use report::{
     ReportReceipt, ReportRecord, ReportRequest, ReportSearchRequest, ReportState, UnknownCategory,
     ValidReport, validate_report_id,
 };
-pub use rescoring::{RescoringReceipt, RescoringRequest};
-pub use revision::{FIRST_REVISION, LevelBatchRequest, LevelChange, LevelRequest};
+pub use rescoring::{
+    RescoringReceipt, RescoringRequest, ServiceLevel, ServiceLevelReceipt, ServiceLevelRestore,
+};
+pub use revision::{FIRST_REVISION, LevelBatchRequest, LevelChange, LevelRequest, validate_level};
 pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, Status, StoreState, TrafficSample,
     TrafficWindow,

@@ -384,6 +384,9 @@ pub struct ReportRecord {
     /// The token of each identifier, in hex. A scoring service finds its own records by them.
     #[serde(default)]
     pub tokens: Vec<String>,
+    /// The scoring service's last level for each of `tokens`, or 0. Empty if it has given none.
+    #[serde(default)]
+    pub service_levels: Vec<u8>,
 }
 
 /// Unlike a request, a record also states the first revision.
@@ -398,12 +401,15 @@ impl Serialize for ReportRecord {
             state: ReportState,
             #[serde(skip_serializing_if = "<[_]>::is_empty")]
             tokens: &'a [String],
+            #[serde(skip_serializing_if = "<[_]>::is_empty")]
+            service_levels: &'a [u8],
         }
         let fields = Fields {
             report: &self.report,
             revision: (self.report.revision == FIRST_REVISION).then_some(FIRST_REVISION),
             state: self.state,
             tokens: &self.tokens,
+            service_levels: &self.service_levels,
         };
         fields.serialize(serializer)
     }

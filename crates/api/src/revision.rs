@@ -49,7 +49,8 @@ pub struct LevelBatchRequest {
     pub levels: Vec<LevelChange>,
 }
 
-pub(crate) fn validate_level(level: Option<u8>) -> Result<Option<u8>, FieldError> {
+/// Checks the `level` field of a request.
+pub fn validate_level(level: Option<u8>) -> Result<Option<u8>, FieldError> {
     match level {
         None | Some(1..=MAX_LEVEL) => Ok(level),
         Some(_) => Err(FieldError::new(

@@ -155,6 +155,9 @@ pub struct StoreState {
     /// Every identifier has been scored at or after this log index.
     #[serde(default)]
     pub rescored_index: u64,
+    /// Identifiers that the scoring service fails on, although it scores others.
+    #[serde(default)]
+    pub failing_count: u64,
     /// Why the node's latest attempt to update levels from its scoring service failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring_error: Option<String>,

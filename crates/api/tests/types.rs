@@ -89,6 +89,7 @@ fn valid_report_survives_postcard_and_export() {
         report: report.clone().into(),
         state: ReportState::Live,
         tokens: vec!["ab".repeat(16)],
+        service_levels: Vec::new(),
     };
     let parsed: ReportRecord = serde_json::from_str(&json!(record).to_string()).unwrap();
     assert_eq!(parsed.report.validate().unwrap(), report);

@@ -47,6 +47,15 @@ impl Client {
             .await
     }
 
+    /// Gives a store that is behind the scoring service's levels from a backup.
+    pub async fn restore_service_levels(
+        &self,
+        restore: &nilhaven_api::ServiceLevelRestore,
+    ) -> Result<nilhaven_api::ServiceLevelReceipt, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/service-level-restores").with_json(restore))
+            .await
+    }
+
     /// Like [`Self::retract_report`], for a retraction from a backup. A store that is behind takes it too.
     pub async fn restore_retraction(&self, report_id: &str) -> Result<ReportReceipt, ClientError> {
         let request = Request::for_report_id(Method::DELETE, report_id)?;

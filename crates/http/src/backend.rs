@@ -191,6 +191,15 @@ pub trait MemberBackend: NodeBackend {
         self.save_reports(reports, allowance)
     }
 
+    /// Restores the scoring service's level for each report ID and identifier. Returns whether the
+    /// store is behind; no other takes them.
+    fn restore_service_levels(
+        &self,
+        _levels: Vec<(String, NormalizedIdentifier, u8)>,
+    ) -> impl Future<Output = Result<bool, ReportError>> + Send {
+        async { Ok(false) }
+    }
+
     /// Like [`Self::restore_reports`], for a retraction.
     fn restore_retraction(
         &self,
@@ -393,6 +402,8 @@ pub struct SavedReport {
     pub state: ReportState,
     /// The token of each identifier of `report`, in hex.
     pub tokens: Vec<String>,
+    /// See [`nilhaven_api::ReportRecord::service_levels`].
+    pub service_levels: Vec<u8>,
 }
 
 /// A read failed for now, with the given cause.

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
     FieldError, HistoryState, LossAcceptanceRequest, ProblemCode, ReportOutcome, ReportRequest,
-    ReportState, Rules, TokenRestoreReceipt, ValidReport, check_identifier_count,
+    ReportState, Rules, ServiceLevel, TokenRestoreReceipt, ValidReport, check_identifier_count,
     limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers, validate_report_id,
 };
 use nilhaven_client::Client;
@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AtomicFile, ImportError, OutcomeCounts,
+    backup_levels::{BackupReport, restore_service_levels},
     backup_replacement::PreviousBackup,
     backup_tokens::{MAX_TOKEN_LINE_BYTES, TokenLine},
     export::stream_pages,
@@ -30,9 +31,7 @@ use crate::{
 };
 
 /// Version of the backup format.
-pub const BACKUP_VERSION: u32 = 2;
-/// The version of a backup without API tokens, which release 0.3.0 can also restore.
-const VERSION_WITHOUT_TOKENS: u32 = 1;
+pub const BACKUP_VERSION: u32 = 3;
 const FORMAT_NAME: &str = "nilhaven-backup";
 /// Exceeds the largest report: 64 identifiers of 512 bytes, each byte escaped.
 const MAX_LINE_BYTES: u64 = 256 * 1024;
@@ -48,13 +47,16 @@ struct Header {
     format: String,
     version: u32,
     created_at: Option<Timestamp>,
+    /// Whether a [`TokenLine`] follows. Version 2 always has one, and version 1 never.
+    #[serde(default)]
+    has_tokens: bool,
 }
 
 /// A line after the header.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Entry {
-    Report(ReportRequest),
+    Report(Box<BackupReport>),
     /// The ID of a retracted report, whose content is not kept.
     Retracted(String),
     /// The last line: the hash of all preceding bytes, in hexadecimal.
@@ -126,9 +128,8 @@ async fn write_entries(
     let mut lines = Vec::new();
     let header = Header {
         format: FORMAT_NAME.to_owned(),
-        version: token_line
-            .as_ref()
-            .map_or(VERSION_WITHOUT_TOKENS, |_| BACKUP_VERSION),
+        version: BACKUP_VERSION,
+        has_tokens: token_line.is_some(),
         created_at: Some(Timestamp::now()),
     };
     write_json_line(&mut lines, &header)?;
@@ -140,7 +141,7 @@ async fn write_entries(
             previous.check_page(&page)?;
         }
         let entries = page.reports.into_iter().map(|record| match record.state {
-            ReportState::Live | ReportState::Expired => Entry::Report(record.report),
+            ReportState::Live | ReportState::Expired => Entry::Report(Box::new(record.into())),
             ReportState::Retracted => Entry::Retracted(record.report.report_id),
         });
         for entry in entries.chain(page.retracted_ids.into_iter().map(Entry::Retracted)) {
@@ -302,7 +303,7 @@ async fn restore_batch(
     lines: Vec<Line>,
 ) -> Result<(Vec<(String, ReportOutcome)>, u64), ImportError> {
     let parsing = tokio::task::spawn_blocking(move || parse_entries(&lines));
-    let (reports, retracted_ids) = parsing.await.expect("the parser panicked")?;
+    let (reports, retracted_ids, levels) = parsing.await.expect("the parser panicked")?;
     futures::stream::iter(retracted_ids.iter().map(Ok))
         .try_for_each_concurrent(RETRACTION_CONCURRENCY, |report_id| async move {
             match uploader.client.restore_retraction(report_id).await {
@@ -319,20 +320,23 @@ async fn restore_batch(
         .map(|report| report.report_id.clone())
         .collect();
     let outcomes = uploader.upload_reports(reports).await?;
+    restore_service_levels(&uploader.client, &levels).await?;
     Ok((
         report_ids.into_iter().zip(outcomes).collect(),
         retracted_ids.len() as u64,
     ))
 }
 
-pub(crate) fn parse_entries(
-    lines: &[Line],
-) -> Result<(Vec<ValidReport>, Vec<String>), ImportError> {
-    let (mut reports, mut retracted_ids) = (Vec::new(), Vec::new());
+/// Reports, retracted IDs, and the levels of a scoring service.
+type Entries = (Vec<ValidReport>, Vec<String>, Vec<ServiceLevel>);
+
+pub(crate) fn parse_entries(lines: &[Line]) -> Result<Entries, ImportError> {
+    let (mut reports, mut retracted_ids, mut levels) = Entries::default();
     for (line, bytes) in lines {
         let result = match serde_json::from_slice(bytes) {
-            Ok(Entry::Report(report)) => {
-                validate_report(&report).map(|report| reports.push(report))
+            Ok(Entry::Report(entry)) => {
+                levels.extend(entry.list_service_levels());
+                validate_report(&entry.report).map(|report| reports.push(report))
             }
             Ok(Entry::Retracted(id)) => validate_report_id(&id).map(|()| retracted_ids.push(id)),
             _ => {
@@ -344,7 +348,7 @@ pub(crate) fn parse_entries(
         };
         result.map_err(|error| create_damage_error(*line, &error.to_string()))?;
     }
-    Ok((reports, retracted_ids))
+    Ok((reports, retracted_ids, levels))
 }
 
 /// After a rollback, release 0.4.0 exports the added forms of a device as if they were reported.
@@ -397,18 +401,18 @@ impl BackupReader {
         };
         let bytes = reader.read_line(MAX_LINE_BYTES)?;
         reader.hasher.update(&bytes);
-        match parse_header(&bytes).ok_or(ImportError::NotBackup)?.version {
-            VERSION_WITHOUT_TOKENS => Ok(reader),
-            BACKUP_VERSION => {
-                let bytes = reader.read_line(MAX_TOKEN_LINE_BYTES)?;
-                reader.hasher.update(&bytes);
-                let token_line = serde_json::from_slice(&bytes)
-                    .map_err(|_| create_damage_error(reader.line, "expected the API tokens"))?;
-                reader.token_line = Some(token_line);
-                Ok(reader)
-            }
-            version => Err(ImportError::UnsupportedBackupVersion(version)),
+        let header = parse_header(&bytes).ok_or(ImportError::NotBackup)?;
+        if !(1..=BACKUP_VERSION).contains(&header.version) {
+            return Err(ImportError::UnsupportedBackupVersion(header.version));
         }
+        if header.has_tokens || header.version == 2 {
+            let bytes = reader.read_line(MAX_TOKEN_LINE_BYTES)?;
+            reader.hasher.update(&bytes);
+            let token_line = serde_json::from_slice(&bytes)
+                .map_err(|_| create_damage_error(reader.line, "expected the API tokens"))?;
+            reader.token_line = Some(token_line);
+        }
+        Ok(reader)
     }
 
     fn read_line(&mut self, max_bytes: u64) -> Result<Vec<u8>, ImportError> {
@@ -475,7 +479,9 @@ mod tests {
                 "confirmed_at": "2026-01-01T00:00:00Z",
             }});
             let result = parse_entries(&[(2, line.to_string().into_bytes())]);
-            result.ok().map(|(reports, _)| reports[0].identifiers.len())
+            result
+                .ok()
+                .map(|(reports, ..)| reports[0].identifiers.len())
         };
         assert_eq!([22, 64, 65].map(parse_report), [Some(22), Some(64), None]);
     }

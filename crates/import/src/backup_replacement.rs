@@ -35,7 +35,9 @@ impl IdCursor {
     fn read_next_id(&mut self) -> Result<(), ImportError> {
         self.next_id = loop {
             match self.reader.read_unverified_entry()? {
-                Some(Entry::Report(report)) if !self.is_retracted => break Some(report.report_id),
+                Some(Entry::Report(entry)) if !self.is_retracted => {
+                    break Some(entry.report.report_id);
+                }
                 Some(Entry::Retracted(report_id)) if self.is_retracted => break Some(report_id),
                 Some(_) => {}
                 None => break None,

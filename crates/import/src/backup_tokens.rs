@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Exceeds 4,096 tokens of at most 240 bytes each.
 pub(crate) const MAX_TOKEN_LINE_BYTES: u64 = 1 << 20;
 
-/// The second line of a backup of version 2.
+/// The second line of a backup with API tokens.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TokenLine {
     pub api_tokens: TokenBackup,

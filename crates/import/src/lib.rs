@@ -4,6 +4,7 @@
 //! `docs/import.md` describes the file formats.
 
 mod backup;
+mod backup_levels;
 mod backup_replacement;
 mod backup_tokens;
 mod checkpoint;

@@ -16,13 +16,16 @@ const SECONDS_PER_DAY: i64 = 86_400;
 const CATEGORY_BITS: u8 = (1 << CATEGORY_COUNT) - 1;
 
 // Bits 0-4: report count. 5-11: categories. 12-15: amount digits. 16-31: day.
-// 32-47: staging generation. 61-63: service level.
+// 32-47: staging generation. 54-56: own level. 57-59: live service level, if bit 60 is set.
+// 61-63: service level.
 const STAGING_SHIFT: u32 = 32;
 const STAGING_BITS: u64 = (u16::MAX as u64) << STAGING_SHIFT;
 const CATEGORY_SHIFT: u32 = 5;
 const AMOUNT_SHIFT: u32 = 12;
 const DAY_SHIFT: u32 = 16;
 const OWN_LEVEL_SHIFT: u32 = 54;
+const LIVE_LEVEL_SHIFT: u32 = 57;
+const HAS_LIVE_LEVEL: u64 = 1 << 60;
 const SERVICE_LEVEL_SHIFT: u32 = 61;
 const REPORT_BITS: u64 = u32::MAX as u64;
 const USED_BITS: u64 = REPORT_BITS | u64::MAX << OWN_LEVEL_SHIFT;
@@ -126,6 +129,32 @@ impl Features {
     pub fn with_staging_generation(self, generation: u16) -> Self {
         let bits = self.0.get() & !STAGING_BITS | u64::from(generation) << STAGING_SHIFT;
         Self::from_bits(bits).unwrap_or(self)
+    }
+
+    /// The [`Features::service_level`] that lookups use until the stored one is in the standby tables.
+    pub fn live_service_level(self) -> Option<u8> {
+        (self.0.get() & HAS_LIVE_LEVEL != 0).then_some((self.0.get() >> LIVE_LEVEL_SHIFT) as u8 & 7)
+    }
+
+    /// Returns a copy whose [`Features::live_service_level`] is the low three bits of `level`.
+    #[must_use]
+    pub fn with_live_service_level(self, level: Option<u8>) -> Self {
+        let encode_level = |level: u8| HAS_LIVE_LEVEL | u64::from(level & 7) << LIVE_LEVEL_SHIFT;
+        let bits = self.0.get() & !encode_level(7) | level.map_or(0, encode_level);
+        Self::from_bits(bits).unwrap_or(self)
+    }
+
+    /// Returns `entry` with its live service level, if it has one, in place of the stored one. It does not branch.
+    #[inline]
+    pub fn select_live(entry: Option<Self>) -> Option<Self> {
+        let bits = entry.map_or(0, Self::to_bits);
+        let live_bits = bits & !(u64::MAX << SERVICE_LEVEL_SHIFT)
+            | bits >> LIVE_LEVEL_SHIFT << SERVICE_LEVEL_SHIFT;
+        Self::from_bits(std::hint::select_unpredictable(
+            bits & HAS_LIVE_LEVEL != 0,
+            live_bits,
+            bits,
+        ))
     }
 
     /// Returns the packed form, which is never 0.

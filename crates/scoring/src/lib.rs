@@ -13,5 +13,7 @@ pub use crate::built_in::{BuiltInScorer, convert_to_unix_day};
 pub use crate::config::{CategoryWeights, ScorerConfig, ScorerConfigError, Thresholds};
 pub use crate::injection::{DelaySampler, ScoringInjection};
 pub use crate::level::Level;
-pub use crate::service::{ReportedForm, ScoringError, ServiceClient, ServiceConfig, messages};
+pub use crate::service::{
+    CallFailure, ReportedForm, ScoringError, ServiceClient, ServiceConfig, messages,
+};
 pub use crate::settings::ScorerSettings;

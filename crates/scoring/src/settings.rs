@@ -12,7 +12,7 @@ pub enum ScorerSettings {
     /// Levels are computed from the features.
     BuiltIn(BuiltInScorer),
     /// Levels are those that the member's service last returned, or 1. Its address is local to each
-    /// node. This is how a node describes a configured service, and all that release 0.3.0 replicates.
+    /// node. This is how a node describes a configured service, and what a store of release 0.3.0 holds.
     Service,
     /// Like `Service`, but an identifier with a report that the service has not scored has at least
     /// the level of the default built-in scorer.
@@ -71,6 +71,11 @@ impl ScorerSettings {
             true => OUTDATED_STORED_LEVELS[usize::from(stored_level) % 8],
             false => stored_level,
         }
+    }
+
+    /// Returns the service's last answer in `stored_level`, a [`Features::service_level`], if it has one.
+    pub fn get_last_answer(stored_level: u8) -> Option<u8> {
+        (stored_level > 0).then(|| STORED_LEVELS[usize::from(stored_level) % 8].0)
     }
 
     /// Returns 0 for `None`, and otherwise at least 1. The time does not depend on `features`.

@@ -171,8 +171,8 @@ impl Store {
         Ok(is_behind || expected_founder.is_some())
     }
 
-    /// Fails until a scoring service has scored every identifier since the last restore. A backup
-    /// has no levels and those of an old disk are outdated, so the holders must answer until then.
+    /// Fails until a scoring service has scored every identifier since the last restore. The levels
+    /// of a backup or an old disk may be outdated, so the holders must answer until then.
     async fn wait_for_restored_levels(&self) -> Result<(), StoreError> {
         let node = &self.inner.node;
         if !inspect_progress(node, Progress::uses_service)? {
@@ -196,7 +196,7 @@ impl Store {
             }
         };
         let deadline = Instant::now() + node.get_request_timeout();
-        while inspect_progress(node, |progress| progress.service.rescored_index)? < request_index {
+        while inspect_progress(node, Progress::get_published_sweep_index)? < request_index {
             if Instant::now() >= deadline {
                 return Err(StoreError::UnscoredRestore);
             }
@@ -285,7 +285,7 @@ impl Store {
     }
 
     /// A store that is behind publishes nothing, so these writes bypass the write gate.
-    async fn write_while_behind(
+    pub(crate) async fn write_while_behind(
         &self,
         operations: impl Iterator<Item = Operation>,
     ) -> Result<Vec<Outcome>, Unavailability> {

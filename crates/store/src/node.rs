@@ -21,7 +21,7 @@ use crate::raft_types::{LogPosition, RaftId};
 use crate::recovery::history::{History, HistoryError};
 use crate::recovery::rules;
 use crate::replica::Replica;
-use crate::rescoring::ScoringService;
+use crate::rescoring::instance::ScoringService;
 use crate::status::{Role, StoreStatus};
 use crate::storage::directory::DataDirectory;
 use crate::supervisor::Control;
@@ -49,7 +49,6 @@ pub(crate) struct Node {
     /// The scorer in this node's configuration, which may differ from the replicated one.
     pub scorer: ScorerSettings,
     pub scoring_service: Option<ScoringService>,
-    pub sweep_records: crate::refusals::SweepRecords,
     pub write_gate: RwLock<Option<WriteGate>>,
     /// See [`crate::Store::set_levels_withheld`].
     pub are_levels_withheld: AtomicBool,
@@ -241,12 +240,12 @@ impl Node {
                 .progress
                 .count_unscored(current.state.index.len() as u64),
             awaits_first_sweep: current.progress.awaits_first_sweep(),
-            rescored_index: self.sweep_records.get_rescored_index(&current.progress),
-            scoring_error: self
-                .scoring_service
-                .as_ref()
-                .and_then(ScoringService::get_error)
-                .or_else(|| self.sweep_records.describe_refusals(&current.progress)),
+            rescored_index: current.progress.get_published_sweep_index(),
+            failing_count: current.progress.count_failing(),
+            scoring_error: (self.scoring_service.iter())
+                .filter_map(ScoringService::get_error)
+                .chain(current.progress.describe_failing_identifiers())
+                .reduce(|first, second| format!("{first}; {second}")),
             live_report_count: current.progress.live_report_count,
             token_count: current.state.index.len() as u64,
             index_memory_bytes: current.state.index.memory_bytes() as u64,

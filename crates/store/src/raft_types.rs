@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::api_tokens::table::TokenChange;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
 use crate::storage::machine::StateMachine;
+use crate::storage::scoring_queue::AnswerBatch;
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::shards::{BuildId, ShardLabel};
 
@@ -138,11 +139,19 @@ impl fmt::Debug for Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Save(StoredReport),
-    Retract { report_id: String },
+    Retract {
+        report_id: String,
+    },
     SetScorer(ScorerSettings),
     RaiseEpoch(u64),
-    BeginShard { id: BuildId, buckets: Range<u16> },
-    CommitShard { id: BuildId, label: ShardLabel },
+    BeginShard {
+        id: BuildId,
+        buckets: Range<u16>,
+    },
+    CommitShard {
+        id: BuildId,
+        label: ShardLabel,
+    },
     DiscardShards,
     RequestSweep,
     ApplyServiceReply(ServiceReply),
@@ -151,6 +160,19 @@ pub(crate) enum Operation {
     Compact,
     ChangeApiToken(TokenChange),
     ChangeLevel(LevelChange),
+    RecordAnswers(AnswerBatch),
+    /// The write gate has passed `log_index`, at which the last complete sweep was `rescored_index`.
+    ActivateLevels {
+        log_index: u64,
+        rescored_index: u64,
+    },
+    StartPeriodicSweep,
+    /// `hash` is the search hash of one of the report's identifiers.
+    RestoreServiceLevel {
+        report_id: String,
+        hash: u64,
+        level: u8,
+    },
 }
 
 impl Operation {

@@ -46,6 +46,8 @@ pub struct StoreStatus {
     pub awaits_first_sweep: bool,
     /// Every identifier has been scored at or after this log index.
     pub rescored_index: u64,
+    /// Identifiers that the scoring service fails on, although it scores others.
+    pub failing_count: u64,
     /// Why this node's latest attempt to update levels from its scoring service failed.
     pub scoring_error: Option<String>,
     /// Reports that count.

@@ -35,7 +35,7 @@ use crate::report::{
     MAX_REPORT_ID_BYTES, ReportRecord, RetractOutcome, SaveOutcome, StoredReport,
     validate_report_id,
 };
-use crate::rescoring::ScoringService;
+use crate::rescoring::instance::ScoringService;
 use crate::status::StoreStatus;
 use crate::storage::directory::DataDirectory;
 use crate::storage::state::State;
@@ -144,7 +144,6 @@ impl Store {
             renewal_failures: Notify::new(),
             scorer,
             scoring_service,
-            sweep_records: Default::default(),
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
             relay_check: RwLock::new(Arc::new(|| true)),
@@ -346,6 +345,10 @@ impl Store {
             return Err(Stale);
         }
         self.inner.node.lease.read_state(|state| {
+            // Without the relays no cover is used, and no activation could end the wait.
+            if state.is_activation_overdue() && self.inner.node.has_relay_majority() {
+                return Err(Stale);
+            }
             let rules = state.rules.load();
             rules
                 .as_ref()

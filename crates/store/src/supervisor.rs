@@ -20,7 +20,6 @@ use crate::recovery::admission::join_group;
 use crate::recovery::coordinator::{FREEZE_TIMEOUT, create_log_report, probe_nodes};
 use crate::recovery::history::run_history_checks;
 use crate::recovery::rules::{self, FrozenReport};
-use crate::refusals::track_finished_sweeps;
 use crate::replica::Replica;
 use crate::rescoring::run_rescoring;
 use crate::scorer_agreement::run_scorer_agreement;
@@ -167,7 +166,6 @@ async fn run_until_freeze(
             run_maintenance(node, replica),
             run_fitness_checks(node, replica),
             run_rescoring(node, replica),
-            track_finished_sweeps(node, replica),
             run_scorer_agreement(node, replica),
             run_compactions(node, replica),
             follow_stored_tokens(node, replica),

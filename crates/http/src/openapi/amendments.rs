@@ -1,4 +1,4 @@
-//! The operations and schemas that change a saved report.
+//! The operations and schemas that change a saved report or its level.
 
 use nilhaven_api::ProblemCode::*;
 use nilhaven_api::limits::{MAX_BATCH_REPORTS, MAX_LEVEL, MAX_REVISION};
@@ -6,7 +6,7 @@ use nilhaven_api::{FIRST_REVISION, Scope};
 use serde_json::{Value, json};
 
 use super::paths::Operation;
-use super::schemas::{describe_nonempty_array, describe_request};
+use super::schemas::{describe_nonempty_array, describe_object, describe_request, describe_type};
 use super::{merge_objects, reference_schema};
 
 pub(super) fn describe_level() -> Value {
@@ -45,7 +45,16 @@ pub(super) fn build_paths() -> Value {
         "ReportBatchResponse",
     )
     .with_problems(&[NotSaved]);
+    let restore_levels = Operation::new(
+        "restoreServiceLevels",
+        "Give a store that is behind the scoring service's levels from a backup",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("ServiceLevelRestore")
+    .with_json(200, "Restored, or ignored.", "ServiceLevelReceipt")
+    .with_problems(&[InvalidIdentifier, NotSaved]);
     json!({
+        "/v1/service-level-restores": {"post": restore_levels.build()},
         "/v1/report-levels": {"post": change_levels.build()},
         "/v1/report-levels/{report_id}": {
             "parameters": [{
@@ -64,7 +73,17 @@ pub(super) fn build_schemas() -> Value {
         request.clone(),
     ]);
     let batch = json!({"levels": describe_nonempty_array("LevelChange", MAX_BATCH_REPORTS)});
+    let service_level = json!({
+        "report_id": reference_schema("ReportId"),
+        "identifier": reference_schema("Identifier"),
+        "level": {"type": "integer", "minimum": 1, "maximum": MAX_LEVEL},
+    });
+    let restore = json!({"levels": describe_nonempty_array("ServiceLevel", MAX_BATCH_REPORTS)});
+    let receipt = json!({"restored": describe_type("boolean", "Whether the store is behind.")});
     json!({
+        "ServiceLevel": describe_request(service_level, &[]),
+        "ServiceLevelRestore": describe_request(restore, &[]),
+        "ServiceLevelReceipt": describe_object(receipt, &[]),
         "LevelRequest": describe_request(request, &[]),
         "LevelChange": describe_request(change, &[]),
         "LevelBatchRequest": describe_request(batch, &[]),

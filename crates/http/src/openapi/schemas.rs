@@ -235,6 +235,10 @@ fn build_report_schemas() -> Value {
         report.clone(),
         json!({
             "state": describe_enum(&states),
+            "service_levels": {
+                "type": "array", "items": {"type": "integer", "minimum": 0, "maximum": 4},
+                "description": "The scoring service's last level for each token, or 0.",
+            },
             "tokens": {
                 "type": "array", "items": {"type": "string", "pattern": "^[0-9a-f]{32}$"},
                 "description": "The token of each identifier, as a scoring service receives it.",
@@ -269,7 +273,7 @@ fn build_report_schemas() -> Value {
             "category": "mule_account",
             "confirmed_at": "2025-01-05T09:30:00Z",
         })),
-        "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens"]].concat()),
+        "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens", "service_levels"]].concat()),
         "ReportReceipt": describe_object(receipt, &[]),
         "ReportBatchRequest": describe_request(batch, &["allowance", "restore"]),
         "ReportBatchResponse":
@@ -327,6 +331,7 @@ fn build_status_schemas() -> Value {
         "scorer_overridden": describe_type("boolean", "The member uses another scorer than this node's."),
         "unscored_count": describe_count("Identifiers that await the scoring service."),
         "rescored_index": describe_count("Every identifier has been scored since this log index."),
+        "failing_count": describe_count("Identifiers that the scoring service fails on, although it scores others."),
         "clock_error": describe_type("string", "Why the time is unknown, or the error of the node's clock."),
         "scoring_error": describe_type("string", "Why the scoring service's levels are not updated."),
         "history": describe_enum(&nilhaven_api::HistoryState::ALL),

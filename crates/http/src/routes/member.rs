@@ -148,6 +148,14 @@ impl<B: MemberBackend> MemberRouter<B> {
                     .await?;
                 rescoring::request_rescoring(&*self.backend, caller, body).await
             }
+            (&Method::POST, "/v1/service-level-restores", _) => {
+                let (_, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                let _permit = self.reports.acquire_batch_permit()?;
+                rescoring::restore_service_levels(&*self.backend, body).await
+            }
+            (_, "/v1/service-level-restores", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/loss-acceptances", _) => {
                 let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Admin))

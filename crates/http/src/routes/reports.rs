@@ -217,11 +217,13 @@ impl<B: MemberBackend> ReportRoutes<B> {
                 report: Some(report),
                 state,
                 tokens,
+                service_levels,
                 ..
             }) if state != ReportState::Retracted => Ok(create_json_response(&ReportRecord {
                 report: report.into(),
                 state,
                 tokens,
+                service_levels,
             })),
             Some(_) => Err(reject_report_id(
                 ProblemCode::ReportRetracted,
@@ -368,6 +370,7 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
         report,
         state,
         tokens,
+        service_levels,
     } in saved
     {
         match report {
@@ -375,6 +378,7 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
                 report: report.into(),
                 state,
                 tokens,
+                service_levels,
             }),
             None => page.retracted_ids.push(report_id),
         }

@@ -184,6 +184,7 @@ impl MemberBackend for MockBackend {
                         report: Some(report),
                         tokens: Vec::new(),
                         state,
+                        service_levels: Vec::new(),
                     },
                 );
                 ReportOutcome::Created
@@ -209,6 +210,7 @@ impl MemberBackend for MockBackend {
             report: None,
             tokens: Vec::new(),
             state,
+            service_levels: Vec::new(),
         };
         let entry = saved.entry(report_id.into()).or_insert(tombstone);
         entry.state = state;

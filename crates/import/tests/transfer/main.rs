@@ -1,5 +1,6 @@
 //! Import, backup and restore against an in-memory member.
 
+mod backup_levels;
 mod known_issues;
 mod reruns;
 mod round_trips;
@@ -41,6 +42,7 @@ struct Member {
     /// Whether reading a report is forbidden, as with a `submit` token.
     forbids_reads: bool,
     is_behind: bool,
+    service_levels: Vec<nilhaven_api::ServiceLevel>,
 }
 
 type SharedMember = Arc<Mutex<Member>>;
@@ -103,6 +105,7 @@ async fn get_report(
                 report,
                 state: ReportState::Live,
                 tokens: Vec::new(),
+                service_levels: Vec::new(),
             }));
         }
         Some(None) => (StatusCode::GONE, ProblemCode::ReportRetracted),
@@ -190,6 +193,7 @@ async fn list_reports(
                 report,
                 state: ReportState::Live,
                 tokens: Vec::new(),
+                service_levels: Vec::new(),
             }),
             None => page.retracted_ids.push(report_id),
         }
@@ -210,6 +214,10 @@ async fn start_member() -> (Client, SharedMember) {
         .route("/v1/status", get(get_status))
         .route("/v1/loss-acceptances", post(accept_loss))
         .route("/v1/reports", get(list_reports))
+        .route(
+            "/v1/service-level-restores",
+            post(backup_levels::restore_service_levels),
+        )
         .route("/v1/reports/batch", post(save_batch))
         .route(
             "/v1/reports/{report_id}",
@@ -537,8 +545,8 @@ async fn a_damaged_backup_restores_nothing() {
             "incomplete",
         ),
         (
-            BACKUP.replace("\"version\":1", "\"version\":3"),
-            "format version 3",
+            BACKUP.replace("\"version\":1", "\"version\":4"),
+            "format version 4",
         ),
         (
             BACKUP.replace("\"version\":1", "\"version\":2"),

@@ -9,8 +9,6 @@ use crate::connection::{ConnectionArgs, block_on};
 use crate::output::print_result;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A node may still show the failure of its own call just after another node has ended the sweep.
-const ERROR_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct RescoreArgs {
@@ -32,20 +30,18 @@ pub fn run_rescore(args: RescoreArgs) -> anyhow::Result<()> {
             return print_result(args.json, &receipt, "the rescoring is requested");
         }
         let deadline = Instant::now() + Duration::from_secs(args.wait_s.into());
-        let mut ended_at = None;
         loop {
             let store = client.get_status().await?.node.store.unwrap_or_default();
             if store.rescored_index >= receipt.log_index {
-                let Some(error) = &store.scoring_error else {
-                    return print_result(args.json, &receipt, "every level is up to date");
-                };
                 ensure!(
-                    ended_at.get_or_insert_with(Instant::now).elapsed() < ERROR_TIMEOUT,
-                    "the sweep has ended, but some levels are not up to date; {error}"
+                    store.failing_count == 0,
+                    "the sweep has ended, but some levels are not up to date; {}",
+                    store.scoring_error.unwrap_or_default()
                 );
+                return print_result(args.json, &receipt, "every level is up to date");
             }
             ensure!(
-                Instant::now() < deadline || ended_at.is_some(),
+                Instant::now() < deadline,
                 "the rescoring has not finished after {} s, and continues in the background{}",
                 args.wait_s,
                 store

@@ -41,8 +41,8 @@ fn list_score_sums(verdict: &Value) -> Vec<u64> {
 }
 
 /// Runs a subcommand against m02's nodes, and returns its output.
-fn run_on_member(cluster: &TestCluster, subcommand: &str) -> String {
-    let mut command = build_command(&[subcommand, "--member", "m02", "--dir"]);
+fn run_on_member(cluster: &TestCluster, arguments: &[&str]) -> String {
+    let mut command = build_command(&[arguments, &["--member", "m02", "--dir"]].concat());
     command.arg(&cluster.processes.get_prepared().spec.directory);
     String::from_utf8(command.output().unwrap().stdout).unwrap()
 }
@@ -69,7 +69,7 @@ fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
     };
     let wait_for_fault = |expected: bool| {
         wait_until("the service's state in m02's status", || {
-            let text = run_on_member(&cluster, "status");
+            let text = run_on_member(&cluster, &["status"]);
             (text.contains("the scoring service is unreachable") == expected)
                 .then_some(())
                 .ok_or(text)
@@ -85,7 +85,7 @@ fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
     for level in [2, 1, 4, 2, 1, 4, 2, 3] {
         case_level.store(level, Ordering::Relaxed);
         assert_eq!(
-            run_on_member(&cluster, "rescore"),
+            run_on_member(&cluster, &["rescore"]),
             "every level is up to date\n"
         );
         assert_eq!(sent_level.load(Ordering::Relaxed), level);
@@ -100,7 +100,7 @@ fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
         cluster.save_report("m02-0", report_id, &["second-mule"]);
     }
     wait_for_sums([3, 4]);
-    assert!(run_on_member(&cluster, "status").contains("have a provisional level: 1"));
+    assert!(run_on_member(&cluster, &["status"]).contains("have a provisional level: 1"));
     wait_until("the metric", || {
         let metrics = cluster.send("m02-1", "GET", "/metrics", "").text;
         (metrics.contains("nilhaven_scoring_unscored_identifiers 1\n"))
@@ -116,4 +116,54 @@ fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
     let _service = start_service(port, &case_level, &sent_level);
     wait_for_sums([3, 2]);
     wait_for_fault(false);
+}
+
+#[test]
+fn level_that_a_verdict_has_shown_is_in_the_cover_and_a_restore_keeps_it_while_the_service_fails_on_it()
+ {
+    let case_level = Arc::new(AtomicU32::new(3));
+    let service = start_service(0, &case_level, &Arc::default());
+    let cluster = TestCluster::start_with(|spec| {
+        spec.scorers[2] = ScorerConfig::Grpc(ServiceConfig::new(service.get_url()));
+    });
+    let get_sums = |responder_count| {
+        list_score_sums(&cluster.wait_for_responders(
+            "m04-0",
+            &["mule", "second-mule"],
+            responder_count,
+        ))
+    };
+    let wait_for_sums = |expected: [u64; 2]| {
+        wait_until("the service's levels", || match get_sums(6) {
+            sums if sums == expected => Ok(()),
+            sums => Err(sums),
+        });
+    };
+    cluster.wait_for_coverage("m02-0");
+    cluster.save_report("m02-0", "case-2", &["second-mule"]);
+    cluster.save_report("m02-0", "case-1", &["mule"]);
+    wait_for_sums([3, 2]);
+    let directory = tempfile::tempdir().unwrap();
+    let backup_path = directory.path().join("backup").display().to_string();
+    run_on_member(&cluster, &["backup", &backup_path]);
+
+    case_level.store(4, Ordering::Relaxed);
+    wait_for_sums([4, 2]);
+    cluster.kill_member("m02");
+    std::thread::sleep(VISIBILITY_DELAY);
+    let covered = cluster.wait_for_flags("m04-0", "mule", 5, 1).json;
+    assert_eq!(list_score_sums(&covered), [4]);
+
+    // Level 9 is an invalid reply.
+    case_level.store(9, Ordering::Relaxed);
+    for node in &cluster.file.members[2].nodes {
+        std::fs::remove_dir_all(&node.data_dir).unwrap();
+        cluster.processes.start_node(&node.name).unwrap();
+    }
+    for node in &cluster.file.members[2].nodes {
+        cluster.wait_for_log(&node.name, "the report store is behind");
+    }
+    let output = run_on_member(&cluster, &["restore", &backup_path, "--json"]);
+    assert!(output.contains("new_history"), "{output}");
+    assert_eq!(get_sums(6), [3, 2]);
 }

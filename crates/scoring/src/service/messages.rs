@@ -4,6 +4,7 @@
 use nilhaven_crypto::Token;
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_index::CATEGORY_COUNT;
+use serde::{Deserialize, Serialize};
 
 /// The gRPC path of the service's only method.
 pub const SCORE_BATCH_PATH: &str = "/nilhaven.scoring.v1.Scorer/ScoreBatch";
@@ -11,7 +12,7 @@ pub const SCORE_BATCH_PATH: &str = "/nilhaven.scoring.v1.Scorer/ScoreBatch";
 pub const MAX_REPORT_IDS: usize = 1000;
 
 /// One batch to score.
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message, Serialize, Deserialize)]
 #[prost(skip_debug)]
 pub struct ScoreBatchRequest {
     /// Identifiers with live reports.
@@ -23,7 +24,7 @@ pub struct ScoreBatchRequest {
 }
 
 /// One identifier to score.
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message, Serialize, Deserialize)]
 #[prost(skip_debug)]
 pub struct Item {
     /// The 16 bytes of the token.
@@ -44,7 +45,7 @@ pub struct Item {
 }
 
 /// The wire form of [`nilhaven_index::Features`].
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message, Serialize, Deserialize)]
 #[prost(skip_debug)]
 pub struct Features {
     /// See [`nilhaven_index::Features::report_count`].

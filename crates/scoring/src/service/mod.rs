@@ -3,7 +3,6 @@
 mod config;
 mod former_tokens;
 pub mod messages;
-mod refusals;
 mod reported_forms;
 
 use std::error::Error;
@@ -65,6 +64,49 @@ pub enum ScoringError {
     /// The reply has a level above 4.
     #[error("the scoring service returned a level above 4")]
     LevelOutOfRange,
+}
+
+/// What a [`ScoringError`] says of its cause. Its encoding is part of the store's wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum CallFailure {
+    /// The service does not listen, or returns `UNAVAILABLE`. No item can have caused that.
+    Outage,
+    /// The service did not reply in time.
+    Timeout,
+    /// The service, or a proxy, closed the connection or the stream during the call.
+    Disconnection,
+    /// The service blames the request.
+    InvalidArgument,
+    /// Any other error status, or an invalid reply.
+    Error,
+}
+
+impl CallFailure {
+    /// Returns whether the call may have blocked a thread of the service, or made it exit.
+    pub fn is_costly(self) -> bool {
+        matches!(self, Self::Timeout | Self::Disconnection)
+    }
+}
+
+impl ScoringError {
+    /// Classifies the error.
+    pub fn to_call_failure(&self) -> CallFailure {
+        match self {
+            Self::Timeout { .. } => CallFailure::Timeout,
+            Self::Unreachable {
+                was_connected: true,
+                ..
+            } => CallFailure::Disconnection,
+            Self::Unreachable { .. }
+            | Self::Rejected {
+                code: Code::Unavailable,
+            } => CallFailure::Outage,
+            Self::Rejected {
+                code: Code::InvalidArgument,
+            } => CallFailure::InvalidArgument,
+            _ => CallFailure::Error,
+        }
+    }
 }
 
 impl From<Status> for ScoringError {

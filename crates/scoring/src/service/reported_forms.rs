@@ -11,7 +11,7 @@ use super::{ScoringError, ServiceClient};
 use crate::Level;
 
 /// An item's identifier as at least one of its reports names it.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct ReportedForm {
     /// Replaces [`Item::token`].
     pub token: Token,

@@ -93,6 +93,7 @@ impl Node {
             scorer_overridden: status.is_scorer_overridden,
             unscored_count: status.unscored_count,
             rescored_index: status.rescored_index,
+            failing_count: status.failing_count,
             scoring_error: status.scoring_error,
             kept_quarantines: (self.store.list_kept_quarantines().iter())
                 .map(|path| path.display().to_string())
@@ -281,7 +282,7 @@ impl MemberBackend for Node {
         allows_unverified: bool,
     ) -> Result<Option<SavedReport>, Unavailable> {
         if let Some(record) = self.store.get_report_for_scoring(report_id).await {
-            return Ok(Some(convert_record(record)));
+            return Ok(Some(convert_record(&self.store, record)));
         }
         self.check_history_for_read(allows_unverified).await?;
         let record = self.store.get_report(report_id).await;
@@ -295,7 +296,9 @@ impl MemberBackend for Node {
     ) -> Result<Option<SavedReport>, Unavailable> {
         (self.select_write_path(true).await).map_err(|error| Unavailable(error.to_string()))?;
         let record = self.store.get_report(report_id).await;
-        Ok(record.map_err(convert_read_error)?.map(convert_record))
+        Ok(record
+            .map_err(convert_read_error)?
+            .map(|record| convert_record(&self.store, record)))
     }
 
     async fn change_levels(
@@ -309,6 +312,14 @@ impl MemberBackend for Node {
     async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
         self.select_write_path(false).await?;
         convert_retraction(self.store.retract_report(report_id).await)
+    }
+
+    async fn restore_service_levels(
+        &self,
+        levels: Vec<(String, NormalizedIdentifier, u8)>,
+    ) -> Result<bool, ReportError> {
+        self.select_write_path(true).await?;
+        (self.store.restore_service_levels(levels).await).map_err(convert_write_error)
     }
 
     async fn restore_retraction(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {

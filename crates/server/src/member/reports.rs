@@ -81,12 +81,15 @@ impl Node {
     /// Converts `records` to their API form, with their states at the present time.
     pub async fn convert_records(&self, mut records: Vec<ReportRecord>) -> Vec<SavedReport> {
         self.store.mark_overdue_records(&mut records).await;
-        records.into_iter().map(convert_record).collect()
+        records
+            .into_iter()
+            .map(|record| convert_record(&self.store, record))
+            .collect()
     }
 }
 
 /// Converts a stored record to its API form, which has each identifier in one form.
-pub fn convert_record(mut record: ReportRecord) -> SavedReport {
+pub fn convert_record(store: &nilhaven_store::Store, mut record: ReportRecord) -> SavedReport {
     if let Some(report) = &mut record.report {
         for index in (1..report.tokens.len()).rev() {
             if report.find_reported_form(index).is_some() {
@@ -97,6 +100,8 @@ pub fn convert_record(mut record: ReportRecord) -> SavedReport {
     }
     let tokens = record.report.iter().flat_map(|report| &report.tokens);
     SavedReport {
+        service_levels: (record.report.as_ref())
+            .map_or_else(Vec::new, |report| store.get_service_levels(&report.tokens)),
         tokens: tokens.map(|token| hex::encode(token.0)).collect(),
         report_id: record.report_id,
         report: record.report.map(|report| report.content),

@@ -1,6 +1,5 @@
 //! The wire format between store nodes. [`PROTOCOL`] carries its version.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -73,11 +72,8 @@ pub(crate) enum Request {
     Clock,
     /// The response is the receiver's `Fitness`.
     Fitness,
-    /// The response is the receiver's `SweepRefusals` of that sweep.
-    SweepRefusals { request_index: u64 },
-    /// Asks the receiver to score the identifiers with these search hashes again.
-    /// The response is empty.
-    Recheck(BTreeSet<u64>),
+    /// Asks the receiver to call its instance of the scoring service. The response is a `ServiceResult`.
+    CallService(Box<crate::rescoring::instance::ServiceCall>),
     /// The response is the receiver's `LinkReport`.
     LinkReport,
     /// The response is whether the receiver has the equivalents marker of release 0.5.0.

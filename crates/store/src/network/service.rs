@@ -15,6 +15,7 @@ use crate::link_report::LinkReport;
 use crate::node::Node;
 use crate::recovery::{admission, coordinator};
 use crate::replica::Replica;
+use crate::rescoring::instance::call_instance;
 use crate::storage::snapshot::Snapshot;
 use crate::supervisor::Control;
 
@@ -83,15 +84,7 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             node,
             &*node.get_replica()?,
         ))),
-        Request::SweepRefusals { request_index } => {
-            encode_reply(Ok(node.sweep_records.get_refusals(request_index)))
-        }
-        Request::Recheck(hashes) => {
-            if let Some(service) = &node.scoring_service {
-                service.queue_rechecks(hashes);
-            }
-            encode_reply(Ok(()))
-        }
+        Request::CallService(call) => encode_reply(Ok(call_instance(node, &call).await)),
         Request::LinkReport => encode_reply(Ok(LinkReport::measure(node).await)),
         Request::EquivalentsMarker => {
             let directory = node.directory.clone();

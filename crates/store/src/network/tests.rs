@@ -195,18 +195,20 @@ fn requests_outside_the_fixture_keep_their_bytes() {
         reaches_required_copies: true,
         quorum_round_trip_ms: 5,
     };
-    assert_eq!(encode(&(Request::LinkReport, links)), [16, 1, 5]);
-    let refusals = crate::refusals::SweepRefusals {
-        hash_count: 7,
-        count: 2,
-        first_report_id: "a".to_owned(),
+    assert_eq!(encode(&(Request::LinkReport, links)), [15, 1, 5]);
+    let request = nilhaven_scoring::messages::ScoreBatchRequest {
+        items: vec![Default::default()],
+        unix_ms: 9,
+    };
+    let call = crate::rescoring::instance::ServiceCall {
+        request,
+        forms: Vec::new(),
     };
     assert_eq!(
-        encode(&(Request::SweepRefusals { request_index: 9 }, refusals)),
-        [14, 9, 7, 2, 1, b'a']
+        encode(&Request::CallService(Box::new(call))),
+        [14, 1, 0, 0, 0, 0, 0, 9, 0]
     );
-    assert_eq!(encode(&Request::Recheck([5, 3].into())), [15, 2, 3, 5]);
-    assert_eq!(encode(&Request::EquivalentsMarker), [17]);
+    assert_eq!(encode(&Request::EquivalentsMarker), [16]);
 }
 
 #[test]

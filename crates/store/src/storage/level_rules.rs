@@ -60,7 +60,10 @@ impl LevelRules {
                 let unix_day = self.bucket_days.as_ref().map_or(self.current_day, |days| {
                     days[usize::from(select_bucket(token.to_hash()))]
                 });
-                *level = self.scorer.compute_level(*entry, unix_day).value();
+                *level = self
+                    .scorer
+                    .compute_level(nilhaven_index::Features::select_live(*entry), unix_day)
+                    .value();
             }
         }
     }

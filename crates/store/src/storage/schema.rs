@@ -5,16 +5,18 @@
 //! | `b`, build ID | one build of a shard |
 //! | `c`, build ID, token hash | the level in that build, and the current level |
 //! | `a` | the API tokens, once one has been created |
+//! | `d`, lane, due time, hash of an identifier | empty; `d` alone marks that every row `q` has such a key |
 //! | `e`, expiry time, report ID | empty |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `n` | the normalization version of all tokens; 1 if absent |
 //! | `o` | the Unix time of the latest retokenization that a scoring service must learn of |
 //! | `o`, report ID | each token that such a retokenization gave the report, and the one that it replaced |
 //! | `p` | [`Progress`] |
-//! | `q`, hash of an identifier | the log index of a change that the scoring service has not scored |
+//! | `q`, hash of an identifier | its row in the queue of the scoring service |
 //! | `r`, report ID | [`Record`] |
 //! | `s`, hash of an identifier, report ID | empty |
 //! | `t`, token | the tally of a token with several live reports |
+//! | `v`, log index | the levels of that entry that lookups do not show yet |
 //! | `x` | which erasures await a compaction |
 //! | 255, random bytes | not replicated; see [`super::batch_sequence`] |
 
@@ -26,7 +28,7 @@ use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use serde::{Deserialize, Serialize};
 
 use super::expiry::CLOCK_TOLERANCE_MS;
-use super::service_levels::ServiceProgress;
+use super::service_levels::{QueueProgress, ServiceProgress};
 use crate::codec::create_corruption_error;
 use crate::raft_types::{LogId, LogPosition, StoredMembership};
 use crate::report::{ReportRecord, ReportState, StoredReport};
@@ -38,7 +40,9 @@ pub(super) const EXPIRY_PREFIX: u8 = b'e';
 pub(crate) const NORMALIZATION_KEY: &[u8] = b"n";
 pub(super) const RETOKENIZATION_KEY: &[u8] = b"o";
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
-pub(super) const UNSCORED_PREFIX: u8 = b'q';
+pub(super) const QUEUE_PREFIX: u8 = b'q';
+pub(super) const DUE_TIME_PREFIX: u8 = b'd';
+pub(super) const PENDING_LEVELS_PREFIX: u8 = b'v';
 pub(super) const REPORT_PREFIX: u8 = b'r';
 pub(super) const SEARCH_PREFIX: u8 = b's';
 pub(super) const ERASURE_KEY: &[u8] = b"x";
@@ -60,6 +64,8 @@ pub(crate) struct Progress {
     /// `None` until the first leader has replicated one. Lookups fail until then.
     pub scorer: Option<ScorerSettings>,
     pub service: ServiceProgress,
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    pub queue: QueueProgress,
 }
 
 impl Progress {

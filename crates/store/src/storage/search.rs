@@ -16,7 +16,7 @@ use crate::report::{ReportRecord, StoredReport};
 /// The prefix byte and the hash, after which the report ID follows.
 const KEY_PREFIX_BYTES: usize = 9;
 
-pub(super) fn hash_identifier(identifier: &NormalizedIdentifier) -> u64 {
+pub(crate) fn hash_identifier(identifier: &NormalizedIdentifier) -> u64 {
     xxh3_64(identifier.as_bytes())
 }
 

@@ -29,13 +29,13 @@ use super::schema::{
     API_TOKENS_KEY, ERASURE_KEY, PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key,
     create_report_key, parse_report_id,
 };
+use super::scoring_queue::LaneStarts;
 use super::shards::Shards;
 use super::write_behind::WriteBehindDatabase;
 use crate::api_tokens::table::TokenTable;
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::config::StoreOptions;
 use crate::raft_types::LogId;
-use crate::rechecks::RecheckSchedule;
 use crate::report::ReportRecord;
 
 pub(super) const RECORDS_DIRECTORY: &str = "records";
@@ -116,7 +116,9 @@ pub(crate) struct State {
     pub last_write_index: AtomicU64,
     /// The log index of the last `Operation::RequestSweep` since the state was opened, or 0.
     pub last_sweep_request_index: AtomicU64,
-    pub rechecks: Mutex<RecheckSchedule>,
+    pub(super) lane_starts: LaneStarts,
+    /// The boot time at which pending levels are overdue, or `u64::MAX` without any.
+    pub(super) activation_deadline_ms: AtomicU64,
     pub(super) compacted_index: AtomicU64,
     pub(super) database: WriteBehindDatabase,
     checkpoints: Mutex<CheckpointState>,
@@ -189,7 +191,8 @@ impl State {
             erasure: Mutex::default(),
             last_write_index: AtomicU64::default(),
             last_sweep_request_index: AtomicU64::default(),
-            rechecks: Mutex::default(),
+            lane_starts: LaneStarts::default(),
+            activation_deadline_ms: AtomicU64::default(),
             compacted_index: AtomicU64::new(
                 database.read_value(CHANGES, COMPACTED_KEY)?.unwrap_or(0),
             ),
@@ -203,9 +206,10 @@ impl State {
             .read_value(PROGRESS_KEY)?
             .ok_or_else(|| create_corruption_error("the progress record is missing"))?;
         state.replay_changes(&progress)?;
-        if progress.live_report_count > 0 {
-            state.rechecks.lock().record_loss(std::time::Instant::now());
+        if progress.service.unscored_count > 0 {
+            state.index_queue_rows()?;
         }
+        state.update_activation_deadline(&progress, true);
         (state.last_write_index).store(progress.get_position().index, Ordering::Release);
         let shards = Shards::load(&state)?;
         state.update_rules(&progress, &shards);

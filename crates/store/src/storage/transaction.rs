@@ -6,7 +6,6 @@ use std::collections::hash_map;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use foldhash::HashMap;
 use nilhaven_api::{ScopeSet, TokenError};
@@ -36,7 +35,9 @@ use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
 pub(super) struct PendingTally {
     tally: Tally,
     was_stored: bool,
-    service_level: u8,
+    pub(super) service_level: u8,
+    /// See [`Features::live_service_level`].
+    pub(super) live_service_level: Option<u8>,
 }
 
 impl PendingTally {
@@ -53,14 +54,16 @@ impl PendingTally {
             tally: tally.unwrap_or_default(),
             was_stored,
             service_level: features.map_or(0, Features::service_level),
+            live_service_level: features.and_then(Features::live_service_level),
         })
     }
 
-    fn to_index_entry(&self) -> Option<Features> {
+    pub(super) fn to_index_entry(&self) -> Option<Features> {
         Some(
             self.tally
                 .to_features()?
-                .with_service_level(self.service_level),
+                .with_service_level(self.service_level)
+                .with_live_service_level(self.live_service_level),
         )
     }
 }
@@ -84,6 +87,9 @@ pub(super) struct Transaction<'a> {
     shards_slot: MutexGuard<'a, Option<(Shards, Progress)>>,
     /// Whether the scorer or a bucket's day may have changed.
     pub(super) are_rules_changed: bool,
+    /// The lane and the due time of each row that the scoring queue has gained.
+    pub(super) queued_due_times: Vec<(u8, u64)>,
+    pub(super) restarts_activation_delay: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -105,6 +111,8 @@ impl<'a> Transaction<'a> {
             shards,
             shards_slot,
             are_rules_changed: false,
+            queued_due_times: Vec::new(),
+            restarts_activation_delay: false,
         })
     }
 
@@ -152,13 +160,13 @@ impl<'a> Transaction<'a> {
             }
             Operation::ChangeLevel(change) => self.change_level(change).map(Outcome::Save),
             Operation::SetScorer(scorer) => {
-                self.set_scorer(scorer, command.unix_time_ms);
+                self.set_scorer(scorer);
                 Ok(Outcome::Applied(true))
             }
             Operation::RaiseEpoch(epoch) => {
                 // A polling service could not export the reports of a store that was behind.
                 if get_history_number(*epoch) > get_history_number(self.progress.epoch) {
-                    self.state.rechecks.lock().record_loss(Instant::now());
+                    self.progress.queue.restored_at_ms = command.unix_time_ms;
                 }
                 self.progress.epoch = self.progress.epoch.max(*epoch);
                 Ok(Outcome::Applied(true))
@@ -176,12 +184,34 @@ impl<'a> Transaction<'a> {
                 Ok(Outcome::Applied(true))
             }
             Operation::RequestSweep => {
-                let log_index = self.request_sweep(command.unix_time_ms);
+                let log_index = self.request_sweep();
                 (self.state.last_sweep_request_index).store(log_index, Ordering::Release);
                 Ok(Outcome::RequestSweep { log_index })
             }
             Operation::ApplyServiceReply(reply) => {
                 self.apply_service_reply(reply).map(Outcome::Applied)
+            }
+            Operation::RecordAnswers(batch) => {
+                self.record_answers(batch).map(|()| Outcome::Applied(true))
+            }
+            Operation::ActivateLevels {
+                log_index,
+                rescored_index,
+            } => {
+                self.activate_levels(*log_index, *rescored_index)?;
+                Ok(Outcome::Applied(true))
+            }
+            Operation::RestoreServiceLevel {
+                report_id,
+                hash,
+                level,
+            } => {
+                self.restore_service_level(report_id, *hash, *level)?;
+                Ok(Outcome::Applied(true))
+            }
+            Operation::StartPeriodicSweep => {
+                self.start_sweep();
+                Ok(Outcome::Applied(true))
             }
             Operation::DiscardShards => {
                 self.discard_shards();
@@ -216,7 +246,7 @@ impl<'a> Transaction<'a> {
 
     /// Another scorer may change every level, so no shard remains valid. After a switch from a
     /// built-in scorer to a service with a floor, that happens when the first sweep ends.
-    fn set_scorer(&mut self, scorer: &ScorerSettings, unix_time_ms: Option<i64>) {
+    fn set_scorer(&mut self, scorer: &ScorerSettings) {
         match &self.progress.scorer {
             Some(current) if current == scorer || (current.has_floor() && scorer.has_floor()) => {
                 return;
@@ -230,7 +260,7 @@ impl<'a> Transaction<'a> {
             }
         }
         // Changes under a built-in scorer leave no unscored row, so earlier reads are void.
-        self.progress.service.reply_index = self.request_sweep(unix_time_ms);
+        self.progress.service.min_read_index = self.request_sweep();
     }
 
     fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
@@ -323,7 +353,7 @@ impl<'a> Transaction<'a> {
             self.update_tally(token, &features, is_added)?;
         }
         if report.content.level.is_none() {
-            self.mark_unscored(report)?;
+            self.mark_unscored(report, is_added)?;
         }
         let count = &mut self.progress.live_report_count;
         *count = count.saturating_add_signed(if is_added { 1 } else { -1 });
@@ -344,6 +374,8 @@ impl<'a> Transaction<'a> {
             pending.tally.add_report(features);
             if let Some(scorer) = scorer.filter(|_| features.report_count() > 0) {
                 pending.service_level = scorer.mark_level_outdated(pending.service_level);
+                pending.live_service_level =
+                    (pending.live_service_level).map(|level| scorer.mark_level_outdated(level));
             }
         } else if pending.tally.remove_report(features).is_none() {
             return Err(create_corruption_error(
@@ -352,7 +384,7 @@ impl<'a> Transaction<'a> {
         }
         let entry = pending.to_index_entry();
         if entry.is_none_or(|entry| entry.report_count() == 0) {
-            pending.service_level = 0;
+            (pending.service_level, pending.live_service_level) = (0, None);
         }
         self.track_change(token.to_hash(), [previous_entry, entry]);
         Ok(())
@@ -375,7 +407,7 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
-    fn load_tally(&mut self, token: Token) -> io::Result<&mut PendingTally> {
+    pub(super) fn load_tally(&mut self, token: Token) -> io::Result<&mut PendingTally> {
         Ok(match self.pending_tallies.entry(token) {
             hash_map::Entry::Occupied(occupied) => occupied.into_mut(),
             hash_map::Entry::Vacant(vacant) => {
@@ -399,6 +431,10 @@ impl<'a> Transaction<'a> {
         });
         let rows = self.pending_rows.into_rows().chain(tally_rows);
         self.state.commit(rows, &changes, &self.progress)?;
+        for (lane, due_ms) in self.queued_due_times {
+            self.state.lane_starts.record_row(lane, due_ms);
+        }
+        (self.state).update_activation_deadline(&self.progress, self.restarts_activation_delay);
         if self.are_rules_changed {
             self.state.update_rules(&self.progress, &self.shards);
         }

@@ -862,30 +862,33 @@ async fn switch_to_a_service_opens_no_read_of_old_disks() {
 }
 
 #[tokio::test]
-async fn restore_passes_only_identifiers_that_the_service_calls_invalid() {
-    let is_invalid = Arc::new(AtomicBool::new(false));
-    let flag = is_invalid.clone();
-    let service = TestService::start(move |request| {
-        let is_refused = (request.items.iter()).any(|item| item.report_ids == ["report-0"]);
-        std::future::ready(match (is_refused, flag.load(Ordering::Relaxed)) {
-            (false, _) => Ok(vec![4; request.items.len()]),
-            (true, false) => Err(Status::internal("")),
-            (true, true) => Err(Status::invalid_argument("")),
-        })
+async fn restore_ends_and_an_identifier_on_which_the_service_fails_keeps_the_level_of_the_backup() {
+    let service = TestService::start(|request| {
+        let is_scored = (request.items.iter()).all(|item| item.report_ids != ["report-0"]);
+        let levels = is_scored.then(|| vec![4; request.items.len()]);
+        std::future::ready(levels.ok_or_else(|| Status::internal("")))
     });
     let member = start_member_with_lost_disk(&service).await;
     let store = member.group.get_store(0);
     store.restore_reports(create_reports(0..4)).await.unwrap();
-    assert!(store.accept_loss(None).await.is_err());
-    wait_until("the status names the report", || {
-        (store.get_status().scoring_error).is_some_and(|error| error.contains("report-0"))
-    })
-    .await;
-    is_invalid.store(true, Ordering::Relaxed);
+    let levels = create_reports(0..4).into_iter().map(|mut report| {
+        (
+            report.content.report_id,
+            report.content.identifiers.remove(0),
+            3,
+        )
+    });
+    store
+        .restore_service_levels(levels.collect())
+        .await
+        .unwrap();
     let accept_loss = async { while store.accept_loss(None).await.is_err() {} };
     let timeout = std::time::Duration::from_secs(60);
     tokio::time::timeout(timeout, accept_loss).await.unwrap();
+    assert_eq!(wait_for_lookup(store, 0).await, 3);
     assert_eq!(wait_for_lookup(store, 1).await, 4);
+    let error = store.get_status().scoring_error.unwrap();
+    assert!(error.contains("report-0"), "{error}");
 }
 
 #[tokio::test]
@@ -914,31 +917,6 @@ async fn restored_reports_are_readable_for_the_service_and_each_restore_needs_a_
     store.restore_retraction("report-0").await.unwrap();
     store.restore_reports(create_reports(2..3)).await.unwrap();
     assert!(store.accept_loss(None).await.is_err());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "one failing identifier blocks the restore")]
-async fn known_issue_a_service_that_always_fails_on_one_identifier_blocks_a_restore() {
-    let service = TestService::start(|request| {
-        let is_scored = (request.items.iter()).all(|item| item.report_ids != ["report-0"]);
-        let levels = is_scored.then(|| vec![4; request.items.len()]);
-        std::future::ready(levels.ok_or_else(|| Status::internal("")))
-    });
-    let member = start_member_with_lost_disk(&service).await;
-    let store = member.group.get_store(0);
-    store.restore_reports(create_reports(0..4)).await.unwrap();
-    // The first call requests the sweep.
-    let _ = store.accept_loss(None).await;
-    wait_until("the status names the report", || {
-        (store.get_status().scoring_error).is_some_and(|error| error.contains("report-0"))
-    })
-    .await;
-    let result = store.accept_loss(None).await;
-    assert!(
-        !matches!(result, Err(StoreError::UnscoredRestore)),
-        "one failing identifier blocks the restore"
-    );
-    result.unwrap();
 }
 
 #[tokio::test]

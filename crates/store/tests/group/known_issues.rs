@@ -4,47 +4,9 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nilhaven_scoring::testing::TestService;
-use nilhaven_scoring::{ScorerConfig, ServiceConfig};
-use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use crate::harness::{Group, create_reports, save_with_retries, wait_for_lookup, wait_until};
-
-#[tokio::test]
-#[should_panic(expected = "a polled report has the fallback level")]
-async fn known_issue_a_polled_report_has_the_fallback_level_until_the_next_call() {
-    const FALLBACK_LEVEL: u8 = 2;
-    let level = Arc::new(Mutex::new(u32::from(FALLBACK_LEVEL)));
-    let service = TestService::start({
-        let level = level.clone();
-        move |request| {
-            let level = level.clone();
-            async move { Ok(vec![*level.lock().await; request.items.len()]) }
-        }
-    });
-    let mut group = Group::new(1);
-    group.scorers[0] = ScorerConfig::Grpc(ServiceConfig::new(service.get_url()));
-    group.start_all().await;
-    let store = group.get_store(0);
-    wait_until("the first sweep ends", || {
-        store.get_status().rescored_index > 0
-    })
-    .await;
-    save_with_retries(store, create_reports(0..1)).await;
-    group.wait_for_level(0, FALLBACK_LEVEL).await;
-
-    // The service's poll finds the case. The lock orders the next reply after the lookup.
-    let mut polled_level = level.lock().await;
-    *polled_level = 4;
-    let level_after_poll = wait_for_lookup(store, 0).await;
-    drop(polled_level);
-    group.wait_for_level(0, 4).await;
-    assert_eq!(
-        level_after_poll, 4,
-        "a polled report has the fallback level"
-    );
-}
+use crate::harness::{Group, create_reports, save_with_retries};
 
 #[tokio::test]
 #[should_panic(expected = "no save is acknowledged")]

@@ -338,7 +338,7 @@ async fn identifier_on_which_the_service_hangs_is_not_sent_between_the_batches_o
     save_with_retries(store, create_reports(1..3_000)).await;
     wait_until("all are scored", || store.get_status().unscored_count == 0).await;
     save_with_retries(store, create_reports(0..1)).await;
-    wait_until("the refusal", || store.get_status().scoring_error.is_some()).await;
+    wait_until("the refusal", || store.get_status().failing_count == 1).await;
 
     let count_before_sweep = call_count.load(Ordering::Relaxed);
     let log_index = store.request_rescoring().await.unwrap();
@@ -347,7 +347,7 @@ async fn identifier_on_which_the_service_hangs_is_not_sent_between_the_batches_o
     })
     .await;
     // The request itself causes one more attempt, and none of the sweep's batches does.
-    assert_eq!(call_count.load(Ordering::Relaxed), 2 * count_before_sweep);
+    assert_eq!(call_count.load(Ordering::Relaxed), count_before_sweep + 1);
 }
 
 #[tokio::test]
@@ -432,9 +432,8 @@ async fn requested_sweep_sends_an_identifier_whose_retry_is_delayed() {
         }
     });
     let mut group = Group::new(1);
-    // Three timeouts of this length delay the retry by 90 s.
     group.scorers[0] = ScorerConfig::Grpc(ServiceConfig {
-        timeout_ms: 3000,
+        timeout_ms: 2000,
         sweep_interval_s: Some(86_400),
         ..ServiceConfig::new(service.get_url())
     });
@@ -444,7 +443,7 @@ async fn requested_sweep_sends_an_identifier_whose_retry_is_delayed() {
     group.wait_for_level(0, 3).await;
     save_with_retries(store, create_reports(1..2)).await;
     wait_until("the identifier counts as refused", || {
-        (store.get_status().scoring_error).is_some_and(|error| error.contains("refuses"))
+        store.get_status().failing_count == 1
     })
     .await;
 
@@ -508,7 +507,7 @@ async fn sweep_counts_as_complete_only_once_its_levels_are_published() {
     let log_index = store.request_rescoring().await.unwrap();
     let mut calls = intercept_gate(store);
     service_level.store(4, Ordering::Relaxed);
-    group.wait_for_level(0, 4).await;
+    wait_until("the answer", || store.get_status().unscored_count == 0).await;
     for _ in 0..2 {
         wait_until("a call of the gate", || !calls.is_empty()).await;
         calls.recv().await.unwrap();
@@ -523,7 +522,70 @@ async fn sweep_counts_as_complete_only_once_its_levels_are_published() {
 }
 
 #[tokio::test]
-async fn sweep_whose_refusals_a_restart_has_lost_is_repeated() {
+async fn new_level_shows_only_after_the_write_gate_and_a_restart_never_shows_the_replaced_one() {
+    let service_level = Arc::new(AtomicU32::new(2));
+    let service = start_constant_service(&service_level);
+    let mut group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    let store = group.get_store(0);
+    save_with_retries(store, create_reports(0..1)).await;
+    group.wait_for_level(0, 2).await;
+    let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
+    assert!(store.commit_shard(&scan, vec![7]).await.unwrap());
+    let mut calls = intercept_gate(store);
+    service_level.store(4, Ordering::Relaxed);
+    let _decision = calls.recv().await.unwrap();
+    assert_eq!(
+        store.read_changes(9).await.unwrap().changes.unwrap().len(),
+        1
+    );
+    assert_ne!(look_up_level(store, 0), Some(4));
+
+    // The holders may have answered with level 4 during this outage.
+    group.kill_all();
+    let witness = group.witness.send_replace(None);
+    group.start_node(0);
+    let store = group.get_store(0);
+    store.set_write_gate(Arc::new(|_, _| Box::pin(ready(false))));
+    group.witness.send_replace(witness);
+    group.wait_until_ready().await;
+    assert_eq!(look_up_level(store, 0), None);
+    store.set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
+    assert_eq!(wait_for_lookup(store, 0).await, 4);
+}
+
+#[tokio::test]
+async fn identifier_on_which_the_service_hangs_does_not_hold_its_batch_until_the_timeout() {
+    let service = start_selective_service(std::future::pending);
+    let config = ScorerConfig::Grpc(ServiceConfig {
+        timeout_ms: 600_000,
+        ..ServiceConfig::new(service.get_url())
+    });
+    let group = start_group_with_service(1, config).await;
+    wait_for_first_sweep(&group).await;
+    save_with_retries(group.get_store(0), create_reports(0..1_000)).await;
+    for number in 1..1_000 {
+        group.wait_for_level(number, 3).await;
+    }
+}
+
+#[tokio::test]
+async fn repeated_calls_continue_after_a_restart_of_every_node_without_a_sweep() {
+    let service_level = Arc::new(AtomicU32::new(2));
+    let service = start_constant_service(&service_level);
+    let mut group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    wait_for_first_sweep(&group).await;
+    let sweep_index = group.get_store(0).get_status().rescored_index;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    group.wait_for_level(0, 2).await;
+    group.kill_all();
+    service_level.store(4, Ordering::Relaxed);
+    group.start_all().await;
+    group.wait_for_level(0, 4).await;
+    assert_eq!(group.get_store(0).get_status().rescored_index, sweep_index);
+}
+
+#[tokio::test]
+async fn refusals_of_a_sweep_survive_a_restart() {
     let service = start_selective_service(|| ready(Some(Status::internal(""))));
     let mut group = Group::start(1).await;
     save_with_retries(group.get_store(0), create_reports(0..8)).await;
@@ -575,23 +637,18 @@ async fn first_sweep_ends_although_the_service_calls_every_identifier_invalid() 
 }
 
 #[tokio::test]
-async fn reply_of_a_slow_call_applies_although_another_node_has_replied_meanwhile() {
-    // A call with several identifiers waits for a decision, and then gives level 4.
+async fn reply_of_an_overdue_call_applies_although_every_later_call_fails() {
+    // A call waits for a decision, and then gives level 4.
     let (sender, mut calls) = mpsc::unbounded_channel();
-    let fast_call_count = Arc::new(AtomicU32::new(0));
-    let counter = fast_call_count.clone();
+    let call_count = Arc::new(AtomicU32::new(0));
+    let counter = call_count.clone();
     let service = TestService::start(move |request| {
         let (decision, receiver) = oneshot::channel::<()>();
-        let is_slow = request.items.len() > 1;
-        counter.fetch_add((!is_slow).into(), Ordering::Relaxed);
-        if is_slow {
-            let _ = sender.send(decision);
-        }
+        counter.fetch_add(1, Ordering::Relaxed);
+        let _ = sender.send(decision);
         async move {
-            if is_slow && receiver.await.is_err() {
-                return Err(Status::unavailable(""));
-            }
-            Ok(vec![if is_slow { 4 } else { 2 }; request.items.len()])
+            receiver.await.map_err(|_| Status::unavailable(""))?;
+            Ok(vec![4; request.items.len()])
         }
     });
     let mut group = Group::start(3).await;
@@ -606,13 +663,7 @@ async fn reply_of_a_slow_call_applies_although_another_node_has_replied_meanwhil
     let first_call = calls.recv().await.unwrap();
     // Every later call of the sweep fails, so only the first can end it.
     drop(calls);
-    let store = group.get_store(0);
-    save_with_retries(store, create_reports(8..9)).await;
-    // Each of the two other nodes commits its reply before it calls again.
-    wait_until("another node's reply", || {
-        fast_call_count.load(Ordering::Relaxed) > 2
-    })
-    .await;
+    wait_until("later calls", || call_count.load(Ordering::Relaxed) > 3).await;
     first_call.send(()).unwrap();
     group.wait_for_level(0, 4).await;
 }
@@ -776,8 +827,7 @@ async fn delegated_recheck_does_not_restore_a_superseded_level() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a follower restores the fallback level")]
-async fn known_issue_delegated_recheck_restores_the_fallback_level_after_a_second_report() {
+async fn delegated_recheck_does_not_restore_the_fallback_level_after_a_second_report() {
     check_level_after_delegated_recheck(true).await;
 }
 
@@ -813,12 +863,17 @@ async fn check_level_after_delegated_recheck(has_second_report: bool) {
         save_with_retries(store, vec![create_report("second", &[0])]).await;
         wait_until("all are scored", || store.get_status().unscored_count == 0).await;
     }
-    let follower_call_count = &call_counts[(leader + 1) % 3];
-    follower_call_count.store(0, Ordering::Relaxed);
+    let count_follower_calls = || -> u32 {
+        [1, 2]
+            .iter()
+            .map(|offset| call_counts[(leader + offset) % 3].load(Ordering::Relaxed))
+            .sum()
+    };
+    let earlier_call_count = count_follower_calls();
     service_levels[leader].store(0, Ordering::Relaxed);
-    // A node commits its reply before it calls again.
-    wait_until("a follower's second recheck", || {
-        follower_call_count.load(Ordering::Relaxed) >= 2
+    // A control call, a repeated call, and another one, which follows the commit of the first.
+    wait_until("a follower's second repeated call", || {
+        count_follower_calls() >= earlier_call_count + 3
     })
     .await;
     let level = wait_for_lookup(group.get_store(leader), 0).await;
@@ -856,7 +911,7 @@ async fn identifier_that_a_recheck_refuses_does_not_block_the_others() {
 }
 
 #[tokio::test]
-async fn recheck_fails_at_its_first_timeout() {
+async fn status_shows_the_timeout_of_a_repeated_call() {
     let (is_hanging, hanging_call_count) = (
         Arc::new(AtomicBool::new(false)),
         Arc::new(AtomicU32::new(0)),
@@ -886,7 +941,8 @@ async fn recheck_fails_at_its_first_timeout() {
         hanging_call_count.load(Ordering::Relaxed) >= 2
     })
     .await;
-    assert!(group.get_store(0).get_status().scoring_error.is_some());
+    let has_error = || group.get_store(0).get_status().scoring_error.is_some();
+    wait_until("the status shows the timeout", has_error).await;
 }
 
 #[tokio::test]

@@ -114,9 +114,8 @@ async fn assert_version_2_state(storage: &mut Storage) {
     assert_eq!(
         current
             .state
-            .read_scoring_batch(false, 0, 10)
+            .read_due_jobs(&[0], 0, &Default::default(), 10)
             .unwrap()
-            .levels
             .len(),
         1
     );

@@ -1,7 +1,5 @@
 //! Pins data directory version 3: the scorers with a floor, outdated levels and former tokens.
 
-use std::time::{Duration, Instant};
-
 use nilhaven_crypto::Token;
 use nilhaven_identifier::{IdentifierType, Rules};
 use nilhaven_scoring::{ScorerConfig, ScorerSettings};
@@ -14,6 +12,7 @@ use crate::codec::encode;
 use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Operation};
 use crate::storage::schema::create_former_tokens_key;
+use crate::storage::scoring_items::ScoringBatch;
 use crate::storage::search::hash_identifier;
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::state::State;
@@ -68,6 +67,12 @@ fn create_fixture_entries() -> Vec<Entry> {
         .collect()
 }
 
+fn read_all_items(state: &State) -> ScoringBatch {
+    let (jobs, _) = state.read_sweep_jobs(0, 10).unwrap();
+    let hashes = Vec::from_iter(jobs.iter().map(|job| job.hash));
+    state.read_scoring_batch(&hashes, true).unwrap()
+}
+
 fn look_up_levels(state: &State) -> [u8; 2] {
     let (mut levels, tokens) = ([0; 2], [1, 2].map(|number| Token([number; 16])));
     let rules = state.rules.load_full().unwrap();
@@ -86,7 +91,7 @@ async fn version_3_data_directory_opens() {
     assert_eq!(encode(&entries), encode(&create_fixture_entries()));
     let state = storage.machine.get_current().state;
     assert_eq!(look_up_levels(&state), [4, 4]);
-    let batch = state.read_scoring_batch(true, 0, 10).unwrap();
+    let batch = read_all_items(&state);
     let forms = batch.forms.into_iter().flatten();
     let former_tokens = Vec::from_iter(forms.flat_map(|form| form.former_tokens));
     assert_eq!(former_tokens, [FORMER_TOKEN]);
@@ -123,7 +128,7 @@ async fn another_form_of_a_device_is_also_scored_under_the_reported_token() {
         .await
         .unwrap();
     let state = storage.machine.get_current().state;
-    let batch = state.read_scoring_batch(true, 0, 10).unwrap();
+    let batch = read_all_items(&state);
     let values = batch.items.iter().map(|item| &*item.identifier_value);
     let tokens =
         (batch.forms.iter()).map(|forms| Vec::from_iter(forms.iter().map(|form| form.token)));
@@ -131,23 +136,6 @@ async fn another_form_of_a_device_is_also_scored_under_the_reported_token() {
     entries.sort_unstable();
     let expected = ["1A2B-3C4D", "1a2b-3c4d"].map(|value| (value, vec![Token([1; 16])]));
     assert_eq!(entries, expected);
-}
-
-#[tokio::test]
-async fn sweeps_replace_the_rechecks_that_a_restart_has_lost() {
-    let directory = TempDir::new().unwrap();
-    unpack_fixture(FIXTURE, directory.path());
-    let storage = open_storage(directory.path(), &StoreOptions::default())
-        .await
-        .unwrap();
-    let (state, opened_at) = (storage.machine.get_current().state, Instant::now());
-    let mut schedule = state.rechecks.lock();
-    for age_s in [60, 600] {
-        let time = opened_at + Duration::from_secs(age_s);
-        assert!(schedule.is_sweep_due(time));
-        schedule.record_sweep_request(time);
-        assert!(!schedule.is_sweep_due(time));
-    }
 }
 
 #[tokio::test]
@@ -162,8 +150,7 @@ async fn sweeps_follow_a_new_history_but_not_another_epoch() {
         apply_entries(&mut storage.machine, vec![entry])
             .await
             .unwrap();
-        let state = storage.machine.get_current().state;
-        let time = Instant::now() + Duration::from_secs(60);
-        assert_eq!(state.rechecks.lock().is_sweep_due(time), expected);
+        let progress = storage.machine.get_current().progress;
+        assert_eq!(progress.queue.restored_at_ms.is_some(), expected);
     }
 }

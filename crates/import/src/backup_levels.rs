@@ -1,0 +1,51 @@
+//! The levels of a scoring service in a backup.
+
+use nilhaven_api::limits::MAX_BATCH_REPORTS;
+use nilhaven_api::{ReportRecord, ReportRequest, ServiceLevel, ServiceLevelRestore};
+use nilhaven_client::{Client, ClientError};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BackupReport {
+    #[serde(flatten)]
+    pub report: ReportRequest,
+    /// See [`ReportRecord::service_levels`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    service_levels: Vec<u8>,
+}
+
+impl From<ReportRecord> for BackupReport {
+    fn from(record: ReportRecord) -> Self {
+        Self {
+            report: record.report,
+            service_levels: record.service_levels,
+        }
+    }
+}
+
+impl BackupReport {
+    pub fn list_service_levels(&self) -> impl Iterator<Item = ServiceLevel> {
+        let pairs = self.report.identifiers.iter().zip(&self.service_levels);
+        pairs
+            .filter(|(_, level)| **level > 0)
+            .map(|(identifier, &level)| ServiceLevel {
+                report_id: self.report.report_id.clone(),
+                identifier: identifier.clone(),
+                level,
+            })
+    }
+}
+
+/// Must follow the restore of the reports that `levels` name.
+pub(crate) async fn restore_service_levels(
+    client: &Client,
+    levels: &[ServiceLevel],
+) -> Result<(), ClientError> {
+    for levels in levels.chunks(MAX_BATCH_REPORTS) {
+        let restore = ServiceLevelRestore {
+            levels: levels.to_vec(),
+        };
+        client.restore_service_levels(&restore).await?;
+    }
+    Ok(())
+}
