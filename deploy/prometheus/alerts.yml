@@ -183,6 +183,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no memory for the standby tables of {{ $value }} members"
 
+      - alert: NilhavenTablesNotOnDisk
+        expr: nilhaven_standby_disk_failing > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write other members' standby tables to its disk"
+
       - alert: NilhavenMemberAbsent
         expr: min by (member) (nilhaven_member_absent_seconds) > 300
         labels: {severity: warning}

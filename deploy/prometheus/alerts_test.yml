@@ -46,6 +46,7 @@ tests:
       - {series: nilhaven_node_ready, values: 0x20}
       - {series: nilhaven_standby_enabled, values: 1x20}
       - {series: nilhaven_standby_covered, values: 0x20}
+      - {series: nilhaven_standby_disk_failing, values: 1x20}
       - {series: nilhaven_standby_declined_owners, values: 1x20}
       - {series: 'nilhaven_manifest_version{instance="a"}', values: 1x20}
       - {series: 'nilhaven_manifest_version{instance="b"}', values: 2x20}
@@ -102,6 +103,7 @@ tests:
           - {labels: '{alertname="NilhavenMemberAbsent"}', value: 1}
           - {labels: '{alertname="NilhavenMemberRefused"}', value: 1}
           - {labels: '{alertname="NilhavenMemberUncovered"}', value: 1}
+          - {labels: '{alertname="NilhavenTablesNotOnDisk"}', value: 1}
           - {labels: '{alertname="NilhavenTablesDeclined"}', value: 1}
           - {labels: '{alertname="NilhavenPeersRejected"}', value: 1}
           - {labels: '{alertname="NilhavenStorageFailure"}', value: 1}

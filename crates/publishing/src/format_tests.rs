@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::assessment::{Assessment, Maintenance};
+use crate::holder::mirror::{decode_file, encode_file};
 use crate::inventory::{InventoryChanges, VersionList};
 use crate::message::*;
 use crate::minimum::{Minimum, Session, Stamp};
@@ -223,5 +224,21 @@ fn standby_frames_match_the_version_4_fixture() {
     assert!(
         lines == include_str!("../tests/fixtures/v4-frames.hex"),
         "the frames differ from v4-frames.hex:\n{lines}"
+    );
+}
+
+#[test]
+fn payload_file_matches_the_version_4_fixture() {
+    let (_, _, payload) = seal_sample_payload();
+    let contents = encode_file(&payload);
+    let line = format!("{contents:x}\n");
+    assert!(
+        line == include_str!("../tests/fixtures/v4-payload-file.hex"),
+        "the file differs from v4-payload-file.hex:\n{line}"
+    );
+    assert_eq!(decode_file(&contents), Some(payload.clone()));
+    assert_eq!(
+        decode_file(&encode_value(&("nilhaven-standby/5", payload))),
+        None
     );
 }

@@ -31,6 +31,7 @@ mod witness_reader;
 pub use aggregator::{DiskEvidence, Readiness, StandbyAggregator};
 pub use assessment::Maintenance;
 pub use coverage::{Coverage, HolderCounts, Uncovered};
+pub use holder::mirror::{DiskBatch, PayloadFile};
 pub use member::StandbyMember;
 pub use message::{FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL};
 pub use minimum::Authenticator;

@@ -39,6 +39,10 @@ pub(crate) const SIBLING_KEEP_ALIVE_INTERVAL: Micros = 3_500 * MILLISECOND;
 pub(crate) const FETCH_TIMEOUT: Micros = 2 * SECOND;
 /// That timeout doubles up to this one while fetches fail.
 pub(crate) const MAX_FETCH_TIMEOUT: Micros = 8 * SECOND;
+/// The longest that a holder's receipt waits for its disk.
+pub(crate) const MAX_RECEIPT_DELAY: Micros = 500 * MILLISECOND;
+/// How long a holder writes nothing after a disk error.
+pub(crate) const DISK_RETRY_INTERVAL: Micros = 10 * SECOND;
 /// The least time for which a node that is short of memory declines an owner's table.
 pub(crate) const DECLINE_DURATION: Micros = 60 * SECOND;
 /// After this long it tries again even without room for the table's last size, which may have shrunk.
@@ -77,6 +81,7 @@ pub(crate) const BURST_DURATION: Micros = 16 * MILLISECOND;
 const _: () = {
     assert!(STATUS_INTERVAL + 2 * INVENTORY_INTERVAL < STATUS_TIMEOUT);
     assert!(SIBLING_KEEP_ALIVE_INTERVAL + 2 * INVENTORY_INTERVAL < STATUS_TIMEOUT);
+    assert!(VERSION_INTERVAL + VERSION_RECEIPT_TIMEOUT + MAX_RECEIPT_DELAY < WITHDRAWAL_TIMEOUT);
     assert!(QUORUM_TIMEOUT < RECOVERY_DELAY);
     assert!(MINIMUM_LEASE + VERSION_INTERVAL < HELD_VERSION_COUNT as Micros * VERSION_INTERVAL);
     assert!(VERSION_INTERVAL + 3 * VERSION_RECEIPT_TIMEOUT < WITHDRAWAL_TIMEOUT);

@@ -40,6 +40,11 @@ pub(crate) struct ApprovalState {
 }
 
 impl ApprovalState {
+    pub fn is_member_removed(&self) -> bool {
+        (self.chain.last())
+            .is_some_and(|signed| signed.manifest().get_member(self.member).is_none())
+    }
+
     pub fn load(
         directory: &Path,
         member: MemberId,

@@ -231,6 +231,11 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         Ok(ManifestReceipt { version, installed })
     }
 
+    /// Returns whether this is a member node, and the latest version omits its member.
+    pub fn is_member_removed(&self) -> bool {
+        (self.approval.as_ref()).is_some_and(|approval| approval.lock().is_member_removed())
+    }
+
     /// Fetches, serves or installs a version for a peer.
     pub fn handle_event(self: &Arc<Self>, network: &Network, event: ManifestEvent) {
         match event {

@@ -88,6 +88,8 @@ fn dead_member_stays_covered_while_holders_and_aggregators_restart() {
             values.next().map(str::to_owned)
         };
         cluster.processes.kill_node(node).unwrap();
+        let directory = &cluster.file.find_node(node).unwrap().data_dir;
+        std::fs::remove_dir_all(directory.join("standby")).unwrap();
         cluster.restart_nodes(&[node]);
         wait_until(
             "a version of every other member",
@@ -109,6 +111,27 @@ fn dead_member_stays_covered_while_holders_and_aggregators_restart() {
     }
     cluster.processes.erase_data("a0").unwrap();
     cluster.restart_nodes(&aggregators);
+    let verdict = query_after_delay(&cluster, "m00-0", "mule", written_at);
+    assert_eq!(verdict["identifiers"][0]["flagged_by"], 1);
+}
+
+#[test]
+fn dead_member_stays_covered_after_a_crash_of_all_its_holders() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    cluster.wait_for_coverage(OWNER_NODE);
+    cluster.save_report(OWNER_NODE, "case-1", &["mule"]);
+    let written_at = Instant::now();
+    cluster.kill_member(OWNER);
+    query_after_delay(&cluster, "m00-0", "mule", written_at);
+    let holders = list_holder_nodes(&cluster).concat();
+    for node in &holders {
+        cluster.processes.kill_node(node).unwrap();
+    }
+    let directory = &cluster.file.find_node(holders[0]).unwrap().data_dir;
+    for entry in directory.join("standby").read_dir().unwrap() {
+        std::fs::write(entry.unwrap().path(), "corrupt").unwrap();
+    }
+    cluster.restart_nodes(&holders);
     let verdict = query_after_delay(&cluster, "m00-0", "mule", written_at);
     assert_eq!(verdict["identifiers"][0]["flagged_by"], 1);
 }

@@ -1,6 +1,7 @@
 //! The holder: keeps other members' versions, and fetches what it missed from holders of its kind.
 
 mod fetches;
+pub mod mirror;
 mod replica;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,15 @@ use crate::payload::{Metadata, Opener, PayloadId, SealedPayload};
 use crate::timing::{DECLINE_DURATION, MAX_DECLINE_DURATION, Micros};
 use fetches::{Fetcher, Offer};
 use replica::Replica;
+
+/// Where a payload comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Relay,
+    Sibling,
+    /// This node verified it before writing it.
+    Disk,
+}
 
 /// When a node tries again to hold a table that it had no memory for.
 struct Decline {
@@ -155,12 +165,12 @@ impl Holder {
 
     /// Stores `payload`. Returns `None` if it is not authentic, not for this member, or declined.
     ///
-    /// What a CA signed before its retirement keeps covering an absent owner, but only a sibling can vouch
-    /// for it. So it is discarded once the owner publishes again, which makes the owner rebuild those shards.
+    /// What a CA signed before its retirement keeps covering an absent owner, but only a sibling or the disk can
+    /// vouch for it. So it is discarded once the owner publishes again, which makes the owner rebuild those shards.
     pub fn handle_payload(
         &mut self,
         payload: SealedPayload,
-        is_from_sibling: bool,
+        source: Source,
         context: &mut Context,
         now: Micros,
     ) -> Option<Receipt> {
@@ -174,8 +184,8 @@ impl Holder {
         })?;
         let mut is_superseded = false;
         if state.kind != kind || state.replica.find_payload(id).is_none() {
-            let is_requested = state.fetcher.is_requested(id);
-            let was_verified = is_from_sibling && is_requested;
+            let is_requested = source == Source::Disk || state.fetcher.is_requested(id);
+            let was_verified = source != Source::Relay && is_requested;
             let (metadata, opened) = (self.opener).open_payload(
                 payload,
                 was_verified,
@@ -208,6 +218,34 @@ impl Holder {
         }
         let missing_shards = state.replica.list_missing_shards(id).collect();
         Some(Receipt { id, missing_shards })
+    }
+
+    /// Stores a payload from the disk, and returns whether it is held.
+    pub fn load_payload(
+        &mut self,
+        payload: SealedPayload,
+        context: &mut Context,
+        now: Micros,
+    ) -> bool {
+        // A second copy would not be verified, so its file must not count as synced.
+        !self.has_payload(payload.header.owner, payload.header.id)
+            && self
+                .handle_payload(payload, Source::Disk, context, now)
+                .is_some()
+    }
+
+    fn has_payload(&self, owner: MemberId, id: PayloadId) -> bool {
+        (self.owners.get(&owner)).is_some_and(|state| state.replica.find_payload(id).is_some())
+    }
+
+    pub fn is_shard(&self, owner: MemberId, id: PayloadId) -> bool {
+        (self.owners.get(&owner)).is_some_and(|state| state.replica.is_shard(id))
+    }
+
+    /// Holds for nobody until the next topology.
+    pub fn discard_all(&mut self) {
+        self.owners.clear();
+        (self.has_changed, self.has_discarded) = (true, true);
     }
 
     pub fn handle_offer(

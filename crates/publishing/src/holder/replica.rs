@@ -163,6 +163,19 @@ impl Replica {
         self.shards.contains_key(&id)
     }
 
+    pub fn list_shards(&self) -> impl Iterator<Item = PayloadId> {
+        self.shards.keys().copied()
+    }
+
+    /// Returns what a receipt for `id` confirms: a shard, or a complete version and its shards.
+    pub fn list_required_payloads(&self, id: PayloadId) -> impl Iterator<Item = PayloadId> {
+        let version = self
+            .find_version(id)
+            .filter(|version| version.held.is_some());
+        let own_id = (version.is_some() || self.is_shard(id)).then_some(id);
+        (own_id.into_iter()).chain(version.into_iter().flat_map(Version::list_shard_ids))
+    }
+
     pub fn has_higher_session(&self, session: Session) -> bool {
         (self.versions.last_key_value()).is_some_and(|(stamp, _)| stamp.session > session)
     }

@@ -4,7 +4,8 @@ use nilhaven_manifest::{MemberId, NodeId};
 use serde::Serialize;
 
 use super::StandbyMember;
-use crate::message::{MemberMessage, MemberNodeId, SiblingMessage, encode_value};
+use crate::holder::Source;
+use crate::message::{MemberMessage, MemberNodeId, SiblingMessage, Transmit, encode_value};
 use crate::outbox::{Lane, Ticket};
 use crate::payload::{PayloadId, SealedPayload};
 use crate::siblings::list_nodes;
@@ -17,6 +18,11 @@ impl StandbyMember {
     /// Sets the most memory for other members' tables. The node declines those that exceed it.
     pub fn set_memory_limit(&mut self, limit_bytes: usize, now: Micros) {
         (self.holder).set_memory_limit(limit_bytes, &self.context, now);
+    }
+
+    /// Erases what this node holds, because its member has left the consortium.
+    pub fn discard_holdings(&mut self) {
+        self.holder.discard_all();
     }
 
     /// Returns the owners whose tables this node has no memory for.
@@ -62,20 +68,40 @@ impl StandbyMember {
     ) -> bool {
         let member = payload.header.owner;
         let previous_session = self.holder.get_session(member);
-        let is_from_sibling = self.find_sibling(sender).is_some();
-        let receipt = self
+        let source = self
+            .find_sibling(sender)
+            .map_or(Source::Relay, |_| Source::Sibling);
+        let Some(receipt) = self
             .holder
-            .handle_payload(payload, is_from_sibling, &mut self.context, now);
-        let is_stored = receipt.is_some();
-        if let Some((receipt, node)) = receipt.zip(receipt_node) {
-            let publisher = MemberNodeId { member, node };
-            let message = MemberMessage::Receipt { publisher, receipt };
-            self.context.outbox.push_message(sender, &message);
+            .handle_payload(payload, source, &mut self.context, now)
+        else {
+            return false;
+        };
+        let id = receipt.id;
+        if let Some(mirror) = &mut self.mirror
+            && !self.holder.is_shard(member, id)
+        {
+            mirror.record_version(member, receipt_node.is_some(), now);
         }
+        // The owner would rebuild missing shards, which may be among the files that are still to load.
+        let is_conclusive = receipt.missing_shards.is_empty() || !self.is_loading();
+        if let Some(node) = receipt_node.filter(|_| is_conclusive) {
+            let publisher = MemberNodeId { member, node };
+            let frame = encode_value(&MemberMessage::Receipt { publisher, receipt });
+            let destination = sender;
+            match &mut self.mirror {
+                Some(mirror) => {
+                    mirror.delay_receipt((member, id), Transmit { destination, frame }, now)
+                }
+                None => self.context.outbox.push_frame(destination, frame),
+            }
+        }
+        self.schedule_disk_comparison();
+        self.send_due_receipts(now);
         if self.holder.get_session(member) != previous_session {
             self.next_inventory_at = self.next_inventory_at.min(now + URGENT_INVENTORY_DELAY);
         }
-        is_stored
+        true
     }
 
     /// Stores `payload`, which arrived in `lane`, and passes it to the bitmap `siblings`.

@@ -1,6 +1,7 @@
 //! A member node's side of the protocol: always a holder, and the publisher while it leads its store.
 
 mod holding;
+mod persistence;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use crate::assessment::Maintenance;
 use crate::coverage::{Coverage, Uncovered};
 use crate::holder::Holder;
+use crate::holder::mirror::DiskMirror;
 use crate::inventory::InventorySender;
 use crate::message::{
     FrameError, MemberMessage, RelayMessage, Transmit, decode_value, encode_value,
@@ -77,6 +79,8 @@ impl Context {
 pub struct StandbyMember {
     context: Context,
     holder: Holder,
+    /// `None` if the driver has no disk.
+    mirror: Option<DiskMirror>,
     publisher: Option<Publisher>,
     /// Starts at random in each process, because a restored store repeats terms.
     session_count: u32,
@@ -123,6 +127,7 @@ impl StandbyMember {
             witness_reader: WitnessReader::default(),
             witness_epoch: None,
             context,
+            mirror: None,
             publisher: None,
             inventories: InventorySender::default(),
             are_holdings_due: false,
@@ -136,6 +141,7 @@ impl StandbyMember {
         let previous_digest = self.context.get_assignment().digest;
         self.context.topology = topology;
         self.holder.apply_topology(&self.context);
+        self.schedule_disk_comparison();
         if self.context.get_assignment().digest != previous_digest {
             self.update_publisher(now, Publisher::handle_new_holders);
         }
@@ -268,7 +274,8 @@ impl StandbyMember {
                     .relays
                     .handle_status(relay, &status, majority, now);
                 self.witness_reader.handle_status(relay, &status);
-                for offer in status.offers {
+                let is_loading = self.is_loading();
+                for offer in status.offers.into_iter().filter(|_| !is_loading) {
                     (self.holder).handle_offer(relay, offer, &mut self.context, now);
                 }
                 self.update_publisher(now, |_, _| {});
@@ -398,6 +405,7 @@ impl StandbyMember {
     /// Does the work that is due at [`Self::get_next_timeout`].
     pub fn handle_timeout(&mut self, now: Micros) {
         self.context.outbox.advance_time(now);
+        self.send_due_receipts(now);
         if now >= self.next_inventory_at {
             self.next_inventory_at = now + INVENTORY_INTERVAL;
             self.run_periodic_work(now);
@@ -411,12 +419,16 @@ impl StandbyMember {
         self.witness_reader.send_checks(&mut self.context);
         (self.context.siblings).send_batches(&mut self.context.outbox, now);
         self.send_inventory(None);
+        self.schedule_disk_comparison();
     }
 
     /// Returns when to call [`Self::handle_timeout`].
     pub fn get_next_timeout(&self) -> Micros {
-        let publisher = self.publisher.as_ref();
-        (publisher.map_or(Micros::MAX, Publisher::get_next_timeout)).min(self.next_inventory_at)
+        let timeouts = [
+            self.publisher.as_ref().map(Publisher::get_next_timeout),
+            self.mirror.as_ref().and_then(DiskMirror::get_next_timeout),
+        ];
+        (timeouts.into_iter().flatten()).fold(self.next_inventory_at, Ord::min)
     }
 
     /// Returns the next frame to send.
@@ -461,10 +473,10 @@ impl StandbyMember {
         )
     }
 
-    /// Returns whether this node has fetched what its siblings hold of absent owners since it
-    /// started. Until then, restarting them would lose data that no owner can send again.
+    /// Returns whether this node has loaded its files, and has fetched what its siblings hold of absent
+    /// owners. Until then, restarting them would lose data that no owner can send again.
     pub fn has_caught_up(&self) -> bool {
-        self.context.relays.has_caught_up
+        self.context.relays.has_caught_up && !self.is_loading()
     }
 
     /// Returns the number of owners of which this node has a complete version, and has no newer one to fetch.

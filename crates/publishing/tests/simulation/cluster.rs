@@ -107,6 +107,9 @@ enum Input {
     Frame(NodeId, Bytes),
     Store(LeaderTerm, StoreReply),
     Synced(Bytes),
+    /// `None` follows the last file.
+    FileRead(Option<(PayloadFile, Bytes)>),
+    BatchSynced(DiskBatch),
     Topology,
     Flush,
     LeaderTerm(Option<LeaderTerm>),
@@ -115,6 +118,32 @@ enum Input {
     MemoryLimit(usize),
     /// The total, and that of queries, in bytes a second.
     Bandwidth(u64, u64),
+}
+
+/// The synced files of a member node.
+#[derive(Clone, Default)]
+pub struct HolderDisk {
+    pub files: BTreeMap<PayloadFile, Bytes>,
+    /// Of each batch, and of each read.
+    pub latency: Micros,
+    /// Whether a write fails, and leaves an empty file.
+    pub is_full: bool,
+    /// Writes and removals.
+    pub operation_count: usize,
+}
+
+impl HolderDisk {
+    /// Returns whether `batch` is durable.
+    fn apply_batch(&mut self, mut batch: DiskBatch) -> bool {
+        self.operation_count += batch.removals.len() + batch.writes.len();
+        self.files.retain(|file, _| !batch.removals.contains(file));
+        let has_failed = self.is_full && !batch.writes.is_empty();
+        if has_failed {
+            batch.writes.iter_mut().for_each(|write| write.1.clear());
+        }
+        self.files.extend(batch.writes);
+        !has_failed
+    }
 }
 
 pub struct Write {
@@ -131,6 +160,7 @@ pub struct Cluster {
     pub consortium: Consortium,
     pub store: MemoryStore,
     pub disks: BTreeMap<NodeId, Bytes>,
+    pub holder_disks: BTreeMap<NodeId, HolderDisk>,
     /// The relays that are attested from their next start on.
     pub attested_relays: BTreeSet<NodeId>,
     pub writes: Vec<Write>,
@@ -176,6 +206,7 @@ impl Cluster {
             consortium,
             store: MemoryStore::default(),
             disks: BTreeMap::new(),
+            holder_disks: BTreeMap::new(),
             attested_relays: BTreeSet::new(),
             writes: Vec::new(),
             blocked_links: BTreeSet::new(),
@@ -256,7 +287,13 @@ impl Cluster {
         }
     }
 
+    /// Restarts `nodes`. A holder loses its disk, and so must fetch what it held.
     pub fn restart_nodes(&mut self, nodes: &[NodeId]) {
+        self.holder_disks.retain(|node, _| !nodes.contains(node));
+        self.restart_from_disks(nodes);
+    }
+
+    pub fn restart_from_disks(&mut self, nodes: &[NodeId]) {
         self.kill_nodes(nodes);
         for &node in nodes {
             let (topology, seed) = (self.topology.clone(), self.rng.random());
@@ -269,7 +306,17 @@ impl Cluster {
             let process = if let NodeId::Member { member, .. } = node {
                 let keys = &self.consortium.member_keys[usize::from(member.0)];
                 let key = keys.encryption.clone();
-                let state = StandbyMember::new(member, key, authenticator, topology, SIZING, seed);
+                let mut state =
+                    StandbyMember::new(member, key, authenticator, topology, SIZING, seed);
+                state.start_loading();
+                let disk = self.holder_disks.entry(node).or_default().clone();
+                for (count, file) in (0..).zip(disk.files.into_iter().map(Some).chain([None])) {
+                    self.schedule_input(
+                        self.now + count * disk.latency,
+                        node,
+                        Input::FileRead(file),
+                    );
+                }
                 Process::Member(state.into(), Holdings::default())
             } else {
                 let mut state =
@@ -521,6 +568,12 @@ impl Cluster {
             Input::Timeout => state.handle_timeout(now),
             Input::Connect(peer) => state.handle_connect(peer),
             Input::Flush => state.start_flush(now),
+            Input::FileRead(Some((file, contents))) => state.load_file(file, &contents, now),
+            Input::FileRead(None) => state.finish_loading(now),
+            Input::BatchSynced(batch) => {
+                let disk = self.holder_disks.entry(node).or_default();
+                state.handle_disk_result(disk.apply_batch(batch), now);
+            }
             Input::MemoryLimit(limit_bytes) => state.set_memory_limit(limit_bytes, now),
             Input::Disconnect(peer) => state.handle_disconnect(peer),
             Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
@@ -543,6 +596,10 @@ impl Cluster {
         }
         while let Some(transmit) = state.poll_transmit() {
             self.send_frame(node, transmit);
+        }
+        if let Some(batch) = state.poll_disk_batch(now) {
+            let latency = MILLISECOND + self.holder_disks[&node].latency;
+            self.schedule_input(now + latency, node, Input::BatchSynced(batch));
         }
         while let Some(request) = state.poll_store_request() {
             self.shard_build_count += usize::from(matches!(request, StoreRequest::BuildShard(_)));

@@ -9,6 +9,7 @@ use crate::cluster::*;
 fn run_schedule(seed: u64) {
     let mut cluster = Cluster::start(seed);
     let mut backups = vec![Default::default(), cluster.disks.clone()];
+    let mut holder_backup = cluster.holder_disks.clone();
     let mut nodes = list_all_nodes();
     // Only relays 0 and 1 get old disks, and they stay attested only until then.
     let attested_count = if seed.is_multiple_of(2) {
@@ -22,7 +23,14 @@ fn run_schedule(seed: u64) {
         let group = &nodes[..cluster.rng.random_range(1..8)];
         match cluster.rng.random_range(0..40) {
             0 => cluster.kill_nodes(group),
-            1..=3 => cluster.restart_nodes(group),
+            action @ 1..=3 => {
+                // Member nodes start from empty, old or current disks.
+                for node in group.iter().filter(|_| action < 3) {
+                    let backup = holder_backup.get(node).filter(|_| action == 2);
+                    (cluster.holder_disks).insert(*node, backup.cloned().unwrap_or_default());
+                }
+                cluster.restart_from_disks(group);
+            }
             4 => {
                 let relay = get_relay(cluster.rng.random_range(0..2));
                 let backup = backups.choose(&mut cluster.rng).unwrap().get(&relay);
@@ -31,7 +39,10 @@ fn run_schedule(seed: u64) {
                 (cluster.disks).extend(backup.map(|contents| (relay, contents.clone())));
                 cluster.restart_nodes(&[relay]);
             }
-            5 => backups.push(cluster.disks.clone()),
+            5 => {
+                backups.push(cluster.disks.clone());
+                holder_backup = cluster.holder_disks.clone();
+            }
             6 | 7 => {
                 let duration = cluster.rng.random_range(0..5 * SECOND);
                 (group.iter()).for_each(|&node| cluster.pause_node(node, duration));

@@ -73,8 +73,10 @@ impl Node {
             reasons.push("the node is not offering to score batches".to_owned());
         }
         if reasons.is_empty() && !self.standby.has_caught_up() {
-            reasons
-                .push("the node is fetching the standby tables that its siblings hold".to_owned());
+            reasons.push(
+                "the node is loading or fetching the standby tables that its siblings hold"
+                    .to_owned(),
+            );
         }
         self.driver.network.explain_not_ready_reasons(reasons)
     }

@@ -120,6 +120,7 @@ impl Node {
         });
         let owner = format_owner(config.node_id(), manifest);
         let token_backups = TokenBackups::start(store.clone(), owner, &config.manifest_dir)?;
+        let standby_manifests = Arc::clone(&manifests);
         let standby = MemberStandby::start(
             config,
             identity.tls.clone(),
@@ -127,6 +128,7 @@ impl Node {
             network.faults.clone(),
             &get_publishing_manifest(&versions, member),
             store.clone(),
+            move || standby_manifests.is_member_removed(),
         )?;
         let siblings = config.store.list_peers().into_iter();
         network.set_siblings(

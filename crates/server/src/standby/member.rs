@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::coverage::{MemberState, convert_coverage, record_coverage};
 use super::links::Links;
 use super::memory::MemoryMonitor;
+use super::payload_files::PayloadFiles;
 use super::store_tasks::{StoreTasks, convert_position};
 use crate::clock::{convert_to_instant, read_monotonic};
 
@@ -47,6 +48,7 @@ pub struct MemberStandby {
 
 impl MemberStandby {
     /// Starts the thread, and makes the acknowledgements of `store` wait for publication.
+    /// `is_removed` returns whether the latest manifest omits this member.
     pub fn start(
         config: &MemberConfig,
         identity: TlsIdentity,
@@ -54,6 +56,7 @@ impl MemberStandby {
         faults: Option<Faults>,
         manifest: &Manifest,
         store: Store,
+        is_removed: impl Fn() -> bool + Send + 'static,
     ) -> anyhow::Result<Self> {
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let gate_commands = commands.clone();
@@ -91,6 +94,7 @@ impl MemberStandby {
         let (coverage_sender, coverage) = watch::channel(MemberState::default());
         record_coverage(coverage.borrow().coverage);
         let (member, memory) = (config.member, MemoryMonitor::new(config.standby_memory_mib));
+        let files = PayloadFiles::new(&config.data_dir);
         // The higher number dials.
         let siblings = (config.store.list_peers().into_iter())
             .filter(|&(node, _)| node < config.node)
@@ -111,6 +115,8 @@ impl MemberStandby {
                     state,
                     links,
                     memory,
+                    files,
+                    is_removed: Box::new(is_removed),
                     declined_owners: Vec::new(),
                     store_tasks: StoreTasks::new(store),
                     waiting_writes: Vec::new(),
@@ -141,7 +147,7 @@ impl MemberStandby {
         convert_coverage(*self.coverage.borrow())
     }
 
-    /// Returns whether this node has what its siblings held of absent members when it started.
+    /// Returns whether this node has loaded its files, and has what its siblings held of absent members when it started.
     pub fn has_caught_up(&self) -> bool {
         self.coverage.borrow().has_caught_up
     }
@@ -171,6 +177,8 @@ struct Driver {
     state: StandbyMember,
     links: Links,
     memory: MemoryMonitor,
+    files: PayloadFiles,
+    is_removed: Box<dyn Fn() -> bool>,
     declined_owners: Vec<MemberId>,
     store_tasks: StoreTasks,
     waiting_writes: Vec<(LogPosition, oneshot::Sender<bool>)>,
@@ -186,6 +194,7 @@ impl Driver {
         mut manifests: watch::Receiver<Manifest>,
         mut commands: mpsc::UnboundedReceiver<Command>,
     ) {
+        self.files.start_loading(&mut self.state);
         loop {
             self.update_leader_term();
             self.update_memory_limit();
@@ -193,6 +202,7 @@ impl Driver {
             let next_timeout = convert_to_instant(self.state.get_next_timeout());
             tokio::select! {
                 event = self.links.receive_event() => self.handle_event(event),
+                event = self.files.receive_event() => self.files.handle_event(event, &mut self.state),
                 Some(command) = commands.recv() => self.handle_command(command),
                 Some(reply) = self.store_tasks.wait_for_reply() => {
                     self.state.handle_store_reply(reply, read_monotonic());
@@ -265,6 +275,9 @@ impl Driver {
 
     fn deliver_holdings(&mut self) {
         let state = &mut self.state;
+        if state.count_held_bytes() > 0 && (self.is_removed)() {
+            state.discard_holdings();
+        }
         if let Some(holdings) = state.poll_holdings() {
             self.holdings.send_replace(holdings);
         }
@@ -293,6 +306,7 @@ impl Driver {
         while let Some(transmit) = state.poll_transmit() {
             self.links.send_frame(transmit);
         }
+        self.files.start_batch(state);
         while let Some(request) = state.poll_store_request() {
             self.store_tasks.start_request(request);
         }

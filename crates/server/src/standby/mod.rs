@@ -8,6 +8,7 @@ mod links;
 mod member;
 mod memory;
 mod minimum_files;
+mod payload_files;
 mod relay_attestation;
 mod store_tasks;
 

@@ -10,6 +10,7 @@
 //! | `HISTORY` | the history that the directory was last verified to hold |
 //! | `quarantine/`, `quarantine-N/` | the last and earlier contents that were corrupt or had diverged |
 //! | `incoming-release-1/` | release 0.5.0's marker that every report has all forms of its devices |
+//! | `standby/` | other members' tables, which are not the store's |
 //! | `DAMAGED` | present from a quarantine until the node has caught up again |
 
 use std::fs::{self, File};
