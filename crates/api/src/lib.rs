@@ -16,6 +16,7 @@ mod query;
 mod report;
 mod rescoring;
 mod revision;
+mod staging;
 mod status;
 mod token;
 
@@ -50,6 +51,10 @@ pub use rescoring::{
     RescoringReceipt, RescoringRequest, ServiceLevel, ServiceLevelReceipt, ServiceLevelRestore,
 };
 pub use revision::{FIRST_REVISION, LevelBatchRequest, LevelChange, LevelRequest, validate_level};
+pub use staging::{
+    StagedBatchRequest, StagedBatchResponse, StagedCommitRequest, StagedCommitResponse,
+    StagedPosition,
+};
 pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, Status, StoreState, TrafficSample,
     TrafficWindow,

@@ -33,3 +33,5 @@ pub const MAX_TOKENS: usize = 4096;
 pub const MAX_LEVEL: u8 = 4;
 /// The highest revision of a report, which is the largest integer that every JSON parser keeps exact.
 pub const MAX_REVISION: u64 = (1 << 53) - 1;
+/// Most positions in one `POST /v1/staged-batches/commit`.
+pub const MAX_COMMIT_POSITIONS: usize = 256;

@@ -51,6 +51,7 @@ define_problem_codes! {
     ReportIdConflict = "report_id_conflict", 409, "The report ID was used with other content";
     TokenConflict = "token_conflict", 409, "The change conflicts with the existing API tokens";
     AttestationRefused = "attestation_refused", 409, "The node does not accept the attestation";
+    StagedBatchesLost = "staged_batches_lost", 409, "The store lacks some of the staged batches";
     QueryExpired = "query_expired", 410, "The query ID is older than the retention period";
     BodyTooLarge = "body_too_large", 413, "The body exceeds the size limit";
     UnsupportedEncoding = "unsupported_encoding", 415, "The body is compressed";
@@ -61,6 +62,7 @@ define_problem_codes! {
     QuotaExceeded = "quota_exceeded", 429, "The member's quota is exhausted";
     InternalError = "internal_error", 500, "The node failed to process the request";
     NotSaved = "not_saved", 503, "The change is not yet saved";
+    StagingPaused = "staging_paused", 503, "Staging waits for a rebuild of the standby tables";
     NotReady = "not_ready", 503, "The node is not ready";
     Overloaded = "overloaded", 503, "The node has too many requests in progress";
 }

@@ -29,6 +29,7 @@ mod error;
 pub mod failover;
 mod node;
 mod request;
+mod staging;
 
 pub use client::Client;
 pub use config::{ClientConfig, ConfigError, DEFAULT_PROBE_DELAY, RetryPolicy};

@@ -14,8 +14,8 @@ use futures::Stream;
 use nilhaven_api::{
     Allowance, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, FieldError, IdentifierResult,
     Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier, QueryExplanation, RefusalCause,
-    ReportOutcome, ReportState, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName,
-    TokenRestoreReceipt, TokenSecret, ValidReport,
+    ReportOutcome, ReportState, StagedPosition, TokenBackup, TokenError, TokenFreshness, TokenInfo,
+    TokenName, TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use uuid::Uuid;
@@ -124,6 +124,23 @@ pub trait MemberBackend: NodeBackend {
         _reports: Vec<ValidReport>,
         _allowance: Allowance,
     ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Stages reports under the import allowance. Returns one outcome per report, and the positions to commit.
+    fn stage_reports(
+        &self,
+        _reports: Vec<ValidReport>,
+    ) -> impl Future<Output = Result<(Vec<ReportOutcome>, Vec<StagedPosition>), ReportError>> + Send
+    {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Makes the batches at `positions` count, and returns whether they are acknowledged yet.
+    fn commit_staged_batches(
+        &self,
+        _positions: Vec<StagedPosition>,
+    ) -> impl Future<Output = Result<bool, ReportError>> + Send {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
@@ -380,6 +397,16 @@ pub enum ReportError {
     /// Like `NotSaved`, with a cause that only an operator can remove.
     #[error("{0}")]
     NeedsOperator(String),
+    /// The batch was not staged.
+    #[error(
+        "the member's standby tables are being rebuilt with the earlier batches; repeat this one"
+    )]
+    StagingPaused,
+    /// A position of a commit is not in the store's history.
+    #[error(
+        "positions: the store lacks one of them, because its disks were replaced or it is another member's; stage the reports again"
+    )]
+    StagedBatchesLost,
 }
 
 /// What a retraction found.

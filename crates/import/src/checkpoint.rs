@@ -5,26 +5,29 @@
 
 use std::{fs, path::Path};
 
+use nilhaven_api::StagedPosition;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AtomicFile, ImportError, ImportJob, ImportSummary, ReadOptions, output::write_json_line,
 };
 
-const CHECKPOINT_VERSION: u32 = 2;
+const CHECKPOINT_VERSION: u32 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     version: u32,
     /// Hash of the input, the options, the destination and the ID of its store.
     fingerprint: String,
-    /// Every row up to this line is acknowledged or in the file of rejected rows.
+    /// Every row up to this line is sent, or is in the file of rejected rows.
     pub last_line: u64,
     /// Length of the file of rejected rows at that point.
     pub rejected_file_bytes: u64,
     /// Length of the file of dropped cells at that point.
     pub dropped_file_bytes: u64,
     pub summary: ImportSummary,
+    /// What the commit must name for those rows.
+    pub staged_positions: Vec<StagedPosition>,
 }
 
 impl Checkpoint {
@@ -52,6 +55,7 @@ impl Checkpoint {
             rejected_file_bytes: 0,
             dropped_file_bytes: 0,
             summary: ImportSummary::default(),
+            staged_positions: Vec::new(),
         }))
     }
 
@@ -91,8 +95,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn version_2_fixture_opens() {
-        let fixture = include_str!("../tests/data/checkpoint-v2.json");
+    fn version_3_fixture_opens() {
+        let fixture = include_str!("../tests/data/checkpoint-v3.json");
         let checkpoint: Checkpoint = serde_json::from_str(fixture).unwrap();
         assert_eq!(checkpoint.version, CHECKPOINT_VERSION);
         assert_eq!(

@@ -136,10 +136,14 @@ pub async fn import_file(
     mut on_progress: impl FnMut(&ImportSummary, u64, u64),
 ) -> Result<ImportSummary, ImportError> {
     let input_length = job.check_paths()?;
-    let uploader = Uploader::connect(client, job.is_rebuild).await?;
+    let mut uploader = Uploader::connect(client, job.is_rebuild).await?;
     let options = reader.options.clone();
     let store = uploader.identify_store().await?;
     let mut checkpoint = Checkpoint::load(job, &options, Some(&store.id))?;
+    // A store that is being rebuilt publishes nothing, so it has no use for staging.
+    if !job.is_rebuild {
+        uploader.enable_staging(checkpoint.staged_positions.clone());
+    }
     let resume_line = checkpoint.last_line;
     checkpoint.summary.resumed_after_line = (resume_line > 0).then_some(resume_line);
     // Fails before any upload if the directory is not writable.
@@ -158,7 +162,8 @@ pub async fn import_file(
     let mut saved_at = Instant::now();
     loop {
         let next = results.try_next().await;
-        if next.is_err() || saved_at.elapsed() >= CHECKPOINT_INTERVAL {
+        if !matches!(next, Ok(Some(_))) || saved_at.elapsed() >= CHECKPOINT_INTERVAL {
+            checkpoint.staged_positions = uploader.list_staged_positions();
             checkpoint.rejected_file_bytes = rejections.sync()?;
             checkpoint.dropped_file_bytes = drops.sync()?;
             checkpoint.save(&job.checkpoint_path)?;
@@ -172,9 +177,11 @@ pub async fn import_file(
         }
         on_progress(&checkpoint.summary, batch.end_offset, input_length);
     }
-    rejections.sync()?;
-    drops.sync()?;
-    let is_replaced = store.is_replaced_by(&uploader.identify_store().await?);
+    let is_replaced = match uploader.commit_batches().await {
+        Ok(()) => store.is_replaced_by(&uploader.identify_store().await?),
+        Err(ImportError::StoreReplaced) => true,
+        Err(error) => return Err(error),
+    };
     fs::remove_file(&job.checkpoint_path).map_err(ImportError::for_file(&job.checkpoint_path))?;
     if is_replaced {
         return Err(ImportError::StoreReplaced);

@@ -1,11 +1,11 @@
 //! Sends reports in batches under the import allowance. Shared by import and restore.
 
-use std::time::Duration;
+use std::{sync::Mutex, time::Duration};
 
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, ProblemCode, ReportBatchRequest, ReportOutcome, Status, ValidReport,
-    limits::MAX_BATCH_REPORTS,
+    Allowance, ProblemCode, ReportBatchRequest, ReportOutcome, ReportReceipt, StagedBatchRequest,
+    StagedPosition, Status, ValidReport, limits::MAX_BATCH_REPORTS,
 };
 use nilhaven_client::{Client, ClientError, RetryPolicy};
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,8 @@ pub(crate) struct Uploader {
     /// See [`nilhaven_api::NodeStatus::remaining_import_identifiers`]. It is read once.
     pub remaining_identifiers: Option<u64>,
     pacer: QuotaPacer,
+    /// The positions to commit, or `None` if each batch is acknowledged by itself.
+    staged_positions: Option<Mutex<Vec<StagedPosition>>>,
 }
 
 impl Uploader {
@@ -107,6 +109,7 @@ impl Uploader {
             Some(identifiers_per_s) => Ok(Self {
                 client,
                 is_restore,
+                staged_positions: None,
                 remaining_identifiers: status.node.remaining_import_identifiers,
                 pacer: QuotaPacer::new(identifiers_per_s, Instant::now()),
             }),
@@ -115,6 +118,57 @@ impl Uploader {
 
     pub async fn identify_store(&self) -> Result<StoreIdentity, ImportError> {
         StoreIdentity::fetch(&self.client, self.is_restore).await
+    }
+
+    /// Stages all further batches, until [`Self::commit_batches`]. `positions` are those of an earlier run.
+    pub fn enable_staging(&mut self, positions: Vec<StagedPosition>) {
+        self.staged_positions = Some(positions.into());
+    }
+
+    pub fn list_staged_positions(&self) -> Vec<StagedPosition> {
+        let positions = self.staged_positions.as_ref();
+        positions.map_or_else(Vec::new, |positions| {
+            positions
+                .lock()
+                .expect("no holder of the lock panics")
+                .clone()
+        })
+    }
+
+    /// Waits until the staged batches are acknowledged.
+    pub async fn commit_batches(&self) -> Result<(), ImportError> {
+        let result = self
+            .client
+            .commit_staged_batches(&self.list_staged_positions())
+            .await;
+        result.map_err(|error| match error.get_problem_code() {
+            Some(ProblemCode::StagedBatchesLost) => ImportError::StoreReplaced,
+            _ => error.into(),
+        })
+    }
+
+    async fn send_batch(
+        &self,
+        batch: &ReportBatchRequest,
+    ) -> Result<Vec<ReportReceipt>, ClientError> {
+        let Some(positions) = &self.staged_positions else {
+            return self.client.save_reports(batch).await;
+        };
+        let batch = StagedBatchRequest {
+            reports: batch.reports.clone(),
+        };
+        let response = loop {
+            match self.client.stage_reports(&batch).await {
+                // A rebuild of large tables can outlast the client's retries.
+                Err(error) if error.get_problem_code() == Some(ProblemCode::StagingPaused) => {}
+                result => break result?,
+            }
+        };
+        let mut positions = positions.lock().expect("no holder of the lock panics");
+        for position in response.positions {
+            position.merge_into(&mut positions);
+        }
+        Ok(response.results)
     }
 
     /// Returns the outcomes of `reports` in order.
@@ -160,7 +214,7 @@ impl Uploader {
     ) -> Result<Vec<Result<ReportOutcome, Refusal>>, ImportError> {
         let (mut receipts, mut refusals) = (Vec::new(), Vec::new());
         while receipts.is_empty() && !batch.reports.is_empty() {
-            let error = match self.client.save_reports(&batch).await {
+            let error = match self.send_batch(&batch).await {
                 Ok(results) if results.len() == batch.reports.len() => {
                     receipts = results;
                     continue;

@@ -34,6 +34,7 @@ impl SyntheticStore {
                     (end - run.len() as u16..end, run[0])
                 });
                 StoreReply::ReadChanges(Some(Changes {
+                    outdated_shards: Vec::new(),
                     position: LogPosition::default(),
                     token_count: self.token_count,
                     shards: runs.collect(),

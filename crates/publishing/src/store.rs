@@ -42,6 +42,8 @@ pub struct Changes {
     pub token_count: u64,
     /// Consecutive ranges of all buckets, each with its committed label if it has one.
     pub shards: Vec<(Range<u16>, Option<ShardLabel>)>,
+    /// The ranges whose shards stay usable, but must be rebuilt for the commit of an import.
+    pub outdated_shards: Vec<Range<u16>>,
     /// The tokens that changed since their shards' scans; `None` if they exceed the request's
     /// `limit` or a label is missing.
     pub changes: Option<Vec<LevelChange>>,

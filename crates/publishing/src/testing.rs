@@ -43,6 +43,8 @@ pub struct MemoryStore {
     /// By first bucket. A run ends where the next one starts.
     labels: BTreeMap<u16, Option<ShardLabel>>,
     scans: BTreeMap<PayloadId, (Range<u16>, Levels)>,
+    /// Levels that count once a shard with them is committed.
+    staged_levels: Levels,
 }
 
 impl MemoryStore {
@@ -69,6 +71,16 @@ impl MemoryStore {
         self.position
     }
 
+    /// Starts the commit of a staged `level` for a new `token`.
+    pub fn stage_level(&mut self, token: TokenHash, level: u8) {
+        self.staged_levels.insert(token, level);
+    }
+
+    /// Returns whether a staged level does not count yet.
+    pub fn is_committing(&self) -> bool {
+        !self.staged_levels.is_empty()
+    }
+
     /// Executes `request` for the publisher of `term`. After that term, no shard can be rebuilt.
     pub fn handle_request(
         &mut self,
@@ -90,6 +102,7 @@ impl MemoryStore {
             StoreRequest::BuildShard(build) if is_leader => {
                 let (id, buckets) = (build.id, build.buckets.clone());
                 let mut levels = self.levels.clone();
+                levels.extend(&self.staged_levels);
                 levels.retain(|&token, _| buckets.contains(&get_bucket(token)));
                 let shard = build.build_shard(&Vec::from_iter(levels.clone()));
                 self.scans.retain(|_, (other, _)| {
@@ -104,6 +117,7 @@ impl MemoryStore {
             }
             StoreRequest::ClearLabels => {
                 self.labels.clear();
+                self.levels.append(&mut self.staged_levels);
                 return None;
             }
             StoreRequest::AdvanceEpoch(other) => {
@@ -120,6 +134,10 @@ impl MemoryStore {
             return false;
         };
         (self.base_levels).retain(|&token, _| !buckets.contains(&get_bucket(token)));
+        self.levels.extend(
+            self.staged_levels
+                .extract_if(.., |token, _| levels.contains_key(token)),
+        );
         self.base_levels.extend(levels);
         let following = self.labels.range(..=buckets.end).next_back();
         let following = following.and_then(|(_, label)| *label);
@@ -162,7 +180,10 @@ impl MemoryStore {
         let is_usable = changes.len() <= limit && shards.iter().all(|(_, label)| label.is_some());
         Changes {
             position: self.position,
-            token_count: self.levels.len() as u64,
+            token_count: (self.levels.len() + self.staged_levels.len()) as u64,
+            outdated_shards: (self.staged_levels.keys())
+                .map(|&token| get_bucket(token)..get_bucket(token) + 1)
+                .collect(),
             shards,
             changes: is_usable.then_some(changes),
         }

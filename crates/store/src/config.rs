@@ -53,6 +53,8 @@ pub struct StoreOptions {
     pub checkpoint_interval_changes: u64,
     /// Time from an erasure until the nodes start to remove its content from their files.
     pub compaction_delay_ms: u64,
+    /// Time without a staged report after which the leader commits those that it has.
+    pub staging_idle_timeout_ms: u64,
     /// How long a node grants [`nilhaven_api::TokenFreshness::Confirmed`] after the last confirmation.
     /// By default an hour, or unlimited in a group in which a revocation needs every node.
     pub token_timeout_ms: Option<u64>,
@@ -68,6 +70,7 @@ impl Default for StoreOptions {
             checkpoint_interval_changes: 500_000,
             // Leaves 4 hours of the promised day for the rewrite.
             compaction_delay_ms: 20 * 3_600_000,
+            staging_idle_timeout_ms: 60_000,
             token_timeout_ms: None,
         }
     }

@@ -49,6 +49,12 @@ pub enum StoreError {
         "the token is revoked on the running nodes, but their data may be old, and the real volumes would undo that; repeat the request once `store.history` in the status is `current`"
     )]
     ProvisionalRevocation,
+    /// The delta has no room for more staged reports.
+    #[error("staging waits for a rebuild of the standby shards")]
+    StagingPaused,
+    /// A position of a commit is not in the store's history.
+    #[error("the store lacks some of the staged reports")]
+    StagedBatchesLost,
     /// The store may lack acknowledged writes.
     #[error(transparent)]
     History(#[from] HistoryError),

@@ -42,6 +42,7 @@ mod rescoring;
 mod retokenization;
 mod scorer_agreement;
 mod sibling_clocks;
+mod staging;
 mod status;
 mod storage;
 mod store;

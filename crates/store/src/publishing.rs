@@ -28,6 +28,8 @@ pub struct Changes {
     pub token_count: u64,
     /// Ascending ranges that cover all buckets. A range without a label must be built.
     pub shards: Vec<(Range<u16>, Option<ShardLabel>)>,
+    /// The ranges whose shards are valid, but hide staged reports that are being committed.
+    pub outdated_shards: Vec<Range<u16>>,
     /// Each token whose level differs from its shard's, with the base level and the current level.
     /// `None` if a range has no label, or if there are more changes than the caller's limit.
     pub changes: Option<Vec<(TokenHash, u8, u8)>>,
@@ -46,15 +48,19 @@ impl ShardScan {
     /// Returns every level above 0, in no order, or `None` if the build has been cancelled. It blocks.
     pub fn read_levels(&self) -> Option<Vec<(TokenHash, u8)>> {
         let state = self.state.upgrade()?;
-        let (scorer, unix_day) = state.read_shards(|shards, progress| {
+        let (scorer, unix_day, generation) = state.read_shards(|shards, progress| {
             Some((
                 progress.scorer.clone()?,
                 shards.builds.get(&self.id)?.unix_day,
+                shards.staging.get_visible_generation(Some(self.id)),
             ))
         })??;
         let mut levels = Vec::new();
         let prefixes = convert_to_prefixes(&self.buckets);
         state.index.scan_prefixes(prefixes, |hash, features| {
+            if generation.filter_entry(Some(features)).is_none() {
+                return;
+            }
             levels.push((hash, scorer.compute_level(Some(features), unix_day).value()));
         });
         // An open build tracks every token that has changed, even if its level has changed back.
@@ -196,6 +202,10 @@ impl State {
             Changes {
                 position: progress.get_position(),
                 token_count: self.index.len() as u64,
+                outdated_shards: (all_shards.builds.values())
+                    .filter(|build| all_shards.staging.is_outdated(build.id))
+                    .flat_map(|build| build.ranges.clone())
+                    .collect(),
                 changes: (is_complete && change_count <= limit).then(|| changes.collect()),
                 shards,
             }

@@ -173,12 +173,18 @@ pub(crate) enum Operation {
         hash: u64,
         level: u8,
     },
+    Stage(StoredReport),
+    CommitStaged {
+        log_index: u64,
+    },
 }
 
 impl Operation {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::Save(report) | Self::Retokenize(report) => report.estimate_bytes(),
+            Self::Save(report) | Self::Stage(report) | Self::Retokenize(report) => {
+                report.estimate_bytes()
+            }
             Self::Retract { report_id } => report_id.len() + 4,
             Self::ChangeLevel(change) => change.report_id.len() + 16,
             _ => 128,

@@ -65,6 +65,8 @@ pub(crate) struct Inner {
     pub runtime: Handle,
     pub live_writes: WriteQueue,
     pub imports: WriteQueue,
+    /// One for each staged byte in flight.
+    pub staging_permits: Arc<Semaphore>,
     read_permits: Semaphore,
     /// Dropping the sender stops the thread. Sending on it asks for a handover first.
     thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
@@ -183,6 +185,7 @@ impl Store {
                 runtime: handle.clone(),
                 live_writes,
                 imports,
+                staging_permits: Semaphore::new(crate::staging::MAX_STAGING_BYTES).into(),
                 read_permits,
                 thread,
             }),

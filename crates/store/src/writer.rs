@@ -278,7 +278,7 @@ async fn commit_gated_operation(
 }
 
 /// Waits until the current leader has `position` in its history, and its write gate passes it.
-async fn pass_gate(
+pub(crate) async fn pass_gate(
     node: &Node,
     position: LogPosition,
     is_import: bool,

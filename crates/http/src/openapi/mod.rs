@@ -5,6 +5,7 @@ mod data_management;
 mod diagnosis;
 mod paths;
 mod schemas;
+mod staging;
 
 use nilhaven_api::NodeRole;
 use serde_json::{Value, json};

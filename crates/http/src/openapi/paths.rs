@@ -120,6 +120,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
             super::amendments::build_paths(),
             super::data_management::build_paths(),
             super::diagnosis::build_paths(),
+            super::staging::build_paths(),
             build_node_paths(),
         ]),
         NodeRole::Aggregator => merge_objects([build_aggregator_paths(), build_node_paths()]),

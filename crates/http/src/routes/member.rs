@@ -96,6 +96,19 @@ impl<B: MemberBackend> MemberRouter<B> {
                 self.reports.change_levels(caller, body).await
             }
             (_, "/v1/report-levels", _) => Ok(reject_method("POST")),
+            (&Method::POST, "/v1/staged-batches", _) => {
+                let (_, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Submit))
+                    .await?;
+                self.reports.stage_batch(body).await
+            }
+            (&Method::POST, "/v1/staged-batches/commit", _) => {
+                let (_, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Submit))
+                    .await?;
+                self.reports.commit_staged_batches(body).await
+            }
+            (_, "/v1/staged-batches" | "/v1/staged-batches/commit", _) => Ok(reject_method("POST")),
             // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
                 authorize(Access::Read(Scope::Read)).await?;

@@ -1,5 +1,7 @@
 //! The `/v1/reports` routes, and `POST /v1/report-searches`.
 
+mod staging;
+
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -98,7 +100,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
     ) -> Result<Response, Rejection> {
         let _permit = self.acquire_batch_permit()?;
         let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
-        let batch = parse_batch(&body)?;
+        let batch: ReportBatchRequest = parse_json(&body)?;
         drop(body);
         let may_replace = |report: &ReportRequest| report.revision != FIRST_REVISION;
         if batch.restore
@@ -108,6 +110,19 @@ impl<B: MemberBackend> ReportRoutes<B> {
             let detail = "restoring an amended report needs a token with the scope `report`";
             return Err(Rejection::new(ProblemCode::Forbidden, detail));
         }
+        let (allowance, is_restore) = (batch.allowance, batch.restore);
+        let reports = self.validate_batch(batch).await?;
+        let results = self
+            .save_valid_reports(reports, allowance, is_restore)
+            .await?;
+        Ok(create_json_response(&ReportBatchResponse { results }))
+    }
+
+    async fn validate_batch(
+        &self,
+        batch: ReportBatchRequest,
+    ) -> Result<Vec<ValidReport>, Rejection> {
+        check_batch_size(&batch.reports)?;
         let rules = if batch.restore {
             Rules::Stored
         } else {
@@ -125,10 +140,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             }
             reports.push(report);
         }
-        let results = self
-            .save_valid_reports(reports, batch.allowance, batch.restore)
-            .await?;
-        Ok(create_json_response(&ReportBatchResponse { results }))
+        Ok(reports)
     }
 
     fn get_unix_ms(&self) -> i64 {
@@ -158,10 +170,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         allowance: Allowance,
         is_restore: bool,
     ) -> Result<Vec<ReportReceipt>, Rejection> {
-        let report_ids: Vec<_> = reports
-            .iter()
-            .map(|report| report.report_id.clone())
-            .collect();
+        let report_ids = list_report_ids(&reports);
         let write = async {
             match is_restore {
                 true => self.backend.restore_reports(reports, allowance).await,
@@ -340,9 +349,11 @@ fn validate_report(
     }
 }
 
-fn parse_batch(body: &[u8]) -> Result<ReportBatchRequest, Rejection> {
-    let batch: ReportBatchRequest = parse_json(body)?;
-    let reports = &batch.reports;
+fn list_report_ids(reports: &[ValidReport]) -> Vec<String> {
+    Vec::from_iter(reports.iter().map(|report| report.report_id.clone()))
+}
+
+fn check_batch_size(reports: &[ReportRequest]) -> Result<(), Rejection> {
     if !(1..=MAX_BATCH_REPORTS).contains(&reports.len()) {
         let cause = format!(
             "expected 1 to {MAX_BATCH_REPORTS} reports, found {}",
@@ -355,7 +366,7 @@ fn parse_batch(body: &[u8]) -> Result<ReportBatchRequest, Rejection> {
         let cause = format!("expected at most {MAX_BATCH_IDENTIFIERS} identifiers, found {count}");
         return Err(FieldError::new("reports", cause).into());
     }
-    Ok(batch)
+    Ok(())
 }
 
 fn build_page(saved: Vec<SavedReport>) -> ReportPage {
@@ -404,6 +415,8 @@ impl From<ReportError> for Rejection {
         let (code, needs_operator) = match error {
             ReportError::NotSaved(_) => (ProblemCode::NotSaved, false),
             ReportError::NeedsOperator(_) => (ProblemCode::NotSaved, true),
+            ReportError::StagingPaused => (ProblemCode::StagingPaused, false),
+            ReportError::StagedBatchesLost => (ProblemCode::StagedBatchesLost, false),
             ReportError::QuotaExceeded => (ProblemCode::QuotaExceeded, false),
             ReportError::ImportBudgetExhausted => (ProblemCode::QuotaExceeded, true),
         };

@@ -15,6 +15,8 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/verdicts",
         "POST /v1/reports",
         "POST /v1/reports/batch",
+        "POST /v1/staged-batches",
+        "POST /v1/staged-batches/commit",
         "POST /v1/normalizations",
         "POST /v1/report-searches",
         "POST /v1/report-purges",

@@ -4,6 +4,7 @@ mod backup_levels;
 mod known_issues;
 mod reruns;
 mod round_trips;
+mod staging;
 
 use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::Path, sync::Arc};
 
@@ -27,6 +28,7 @@ struct Member {
     /// `None` is a retracted ID.
     reports: BTreeMap<String, Option<ReportRequest>>,
     received_count: usize,
+    staging: staging::Staging,
     /// The token names of each restore request, and the number of report IDs at that time.
     token_restores: Vec<(Vec<String>, usize)>,
     /// A batch with this ID gets a permanent error.
@@ -219,6 +221,8 @@ async fn start_member() -> (Client, SharedMember) {
             post(backup_levels::restore_service_levels),
         )
         .route("/v1/reports/batch", post(save_batch))
+        .route("/v1/staged-batches", post(staging::stage_batch))
+        .route("/v1/staged-batches/commit", post(staging::commit_batches))
         .route(
             "/v1/reports/{report_id}",
             delete(retract_report).get(get_report),

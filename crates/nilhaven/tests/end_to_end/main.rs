@@ -26,6 +26,7 @@ mod quotas;
 mod relay_recovery;
 mod retokenization;
 mod scoring_service;
+mod staged_import;
 mod stalled_output;
 mod status;
 mod store_growth;

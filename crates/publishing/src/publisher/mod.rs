@@ -8,6 +8,7 @@ mod level_changes;
 mod shards;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use nilhaven_manifest::MemberId;
@@ -35,6 +36,8 @@ const MAX_SENT_VERSIONS: usize = 3;
 /// The changes that accumulate while discarded shards are rebuilt cause one more rebuild, if that
 /// costs less than this many deltas with them.
 const MAX_REBUILD_COST_IN_DELTAS: usize = 32;
+/// After this many reads in a withdrawal, a commit of staged reports stops waiting for the holders.
+const MAX_WITHDRAWN_COMMIT_READS: u32 = 5;
 
 struct SentVersion {
     id: PayloadId,
@@ -68,6 +71,10 @@ pub(crate) struct Publisher {
     import_ends_at: Option<Micros>,
     /// Whether the store has lacked a shard since the last read without stale buckets.
     follows_discard: bool,
+    /// [`Changes::outdated_shards`] of the last read.
+    outdated_shards: Vec<Range<u16>>,
+    /// The consecutive reads that had outdated shards while the owner was withdrawn.
+    withdrawn_commit_reads: u32,
     next_timeout: Micros,
 }
 
@@ -108,6 +115,8 @@ impl Publisher {
             next_rotation_at: None,
             import_ends_at: None,
             follows_discard: false,
+            outdated_shards: Vec::new(),
+            withdrawn_commit_reads: 0,
             next_timeout: 0,
         }
     }
@@ -223,6 +232,7 @@ impl Publisher {
 
     fn handle_changes(&mut self, view: Changes, context: &mut Context, now: Micros) {
         (self.level_changes).handle_read(Some(&view), self.next_sequence, now);
+        self.set_outdated_shards(&view, context);
         if !context.has_holders() {
             if view.shards.iter().any(|(_, label)| label.is_some()) {
                 context.store_requests.push_back(StoreRequest::ClearLabels);
@@ -261,6 +271,20 @@ impl Publisher {
         match delta {
             Some(delta) => self.send_version(&delta, view.position, context, now),
             None => self.shards.invalidate_shards(|_| true),
+        }
+    }
+
+    /// An owner that stays withdrawn has no cover to keep. Without shards, staged reports count at once.
+    fn set_outdated_shards(&mut self, view: &Changes, context: &mut Context) {
+        self.outdated_shards.clone_from(&view.outdated_shards);
+        let is_waiting = self.gate.is_withdrawn && !self.outdated_shards.is_empty();
+        self.withdrawn_commit_reads = if is_waiting {
+            self.withdrawn_commit_reads + 1
+        } else {
+            0
+        };
+        if self.withdrawn_commit_reads >= MAX_WITHDRAWN_COMMIT_READS {
+            context.store_requests.push_back(StoreRequest::ClearLabels);
         }
     }
 
@@ -404,6 +428,10 @@ impl Publisher {
         };
         let sealer = &self.sealers.table;
         self.shards.rebuild_stale_shards(layout, sealer, context);
+        if !self.gate.is_stopping {
+            self.shards
+                .rebuild_ranges(&self.outdated_shards, layout, sealer, context);
+        }
         let interval = self.budget.get_rotation_interval(layout, &context.sizing);
         // With a random phase, frequent leader changes neither stop nor speed up the rotation.
         let next_rotation_at = (self.next_rotation_at)

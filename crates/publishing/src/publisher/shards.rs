@@ -134,6 +134,25 @@ impl ShardScheduler {
         }
     }
 
+    /// Rebuilds the shards that overlap `ranges`, which versions may use meanwhile.
+    pub fn rebuild_ranges(
+        &mut self,
+        ranges: &[Range<u16>],
+        layout: Layout,
+        sealer: &Arc<Sealer>,
+        context: &mut Context,
+    ) {
+        let mut free_job_count = MAX_ACTIVE_JOBS.saturating_sub(self.count_active_jobs());
+        for range in ranges {
+            let mut next_bucket = range.start;
+            while free_job_count > 0 && next_bucket < range.end {
+                let buckets = layout.get_shard_buckets(next_bucket);
+                next_bucket = buckets.end;
+                free_job_count -= usize::from(self.try_start_job(buckets, layout, sealer, context));
+            }
+        }
+    }
+
     pub fn rebuild_oldest_shard(
         &mut self,
         layout: Layout,

@@ -10,5 +10,6 @@ mod maintenance;
 mod random_faults;
 mod relay_recovery;
 mod replaced_relay;
+mod staging;
 mod steady_state;
 mod witness;

@@ -262,6 +262,20 @@ impl MemberBackend for Node {
             .await
     }
 
+    async fn stage_reports(
+        &self,
+        reports: Vec<ValidReport>,
+    ) -> Result<(Vec<ReportOutcome>, Vec<nilhaven_api::StagedPosition>), ReportError> {
+        self.tokenize_and_stage(reports).await
+    }
+
+    async fn commit_staged_batches(
+        &self,
+        positions: Vec<nilhaven_api::StagedPosition>,
+    ) -> Result<bool, ReportError> {
+        self.commit_positions(&positions).await
+    }
+
     async fn restore_reports(
         &self,
         reports: Vec<ValidReport>,

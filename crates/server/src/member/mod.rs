@@ -16,6 +16,7 @@ mod query;
 mod query_log;
 mod reports;
 mod retokenization;
+mod staging;
 mod state_copy;
 mod token_backup;
 mod waiters;

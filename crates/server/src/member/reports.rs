@@ -22,6 +22,8 @@ pub fn convert_write_error(error: StoreError) -> ReportError {
         StoreError::Unavailable(Unavailability::MismatchedDisk { .. }) => {
             ReportError::NeedsOperator(error.to_string())
         }
+        StoreError::StagingPaused => ReportError::StagingPaused,
+        StoreError::StagedBatchesLost => ReportError::StagedBatchesLost,
         _ => ReportError::NotSaved(error.to_string()),
     }
 }
@@ -34,6 +36,20 @@ impl Node {
         allowance: Allowance,
         path: WritePath,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
+        let reports = self.tokenize_reports(reports, allowance).await?;
+        let outcomes = match allowance {
+            _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
+            Allowance::Live => self.store.save_reports(reports).await,
+            Allowance::Import => self.store.import_reports(reports).await,
+        };
+        outcomes.map_err(convert_write_error)
+    }
+
+    pub async fn tokenize_reports(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: Allowance,
+    ) -> Result<Vec<StoredReport>, ReportError> {
         let identifiers = Vec::from_iter(reports.iter().flat_map(|report| &report.identifiers));
         let tokens = self.tokenize_reported(&identifiers, allowance).await?;
         let mut tokens = tokens.into_iter();
@@ -41,13 +57,7 @@ impl Node {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
             content: report,
         });
-        let reports = Vec::from_iter(reports);
-        let outcomes = match allowance {
-            _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
-            Allowance::Live => self.store.save_reports(reports).await,
-            Allowance::Import => self.store.import_reports(reports).await,
-        };
-        outcomes.map_err(convert_write_error)
+        Ok(reports.collect())
     }
 
     async fn tokenize_reported(

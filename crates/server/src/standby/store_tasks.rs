@@ -165,6 +165,7 @@ fn convert_changes(view: nilhaven_store::Changes) -> Changes {
     Changes {
         position: convert_position(view.position),
         token_count: view.token_count,
+        outdated_shards: view.outdated_shards,
         shards: (view.shards.into_iter())
             .map(|(buckets, label)| (buckets, label.and_then(|label| label.try_into().ok())))
             .collect(),

@@ -19,6 +19,7 @@ impl Transaction<'_> {
         let Some(saved) = record.report.as_deref() else {
             return Ok(SaveOutcome::Retracted);
         };
+        self.reveal_report(saved)?;
         match change.revision.cmp(&saved.content.revision) {
             Ordering::Equal if change.level == saved.content.level => Ok(SaveOutcome::Duplicate),
             Ordering::Equal | Ordering::Less => Ok(SaveOutcome::Conflict),

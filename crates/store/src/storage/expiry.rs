@@ -34,7 +34,7 @@ pub(crate) fn split_by_due_reports(
     unix_time_ms: Option<i64>,
 ) -> Vec<Arc<Vec<Operation>>> {
     let is_due = |operation: &Operation| {
-        matches!(operation, Operation::Save(report)
+        matches!(operation, Operation::Save(report) | Operation::Stage(report)
             if report.content.expires_at_ms.is_some_and(|time_ms| Some(time_ms) <= unix_time_ms))
     };
     let due_indexes = operations.iter().positions(is_due);

@@ -6,6 +6,7 @@ use nilhaven_scoring::ScorerSettings;
 
 use super::schema::Progress;
 use super::shards::{BUCKET_COUNT, Shards, select_bucket};
+use super::staging::Visibility;
 
 /// Tokens whose index entries are on the stack at a time.
 const LOOKUP_GROUP_SIZE: usize = 128;
@@ -13,6 +14,7 @@ const LOOKUP_GROUP_SIZE: usize = 128;
 /// An immutable copy of the replicated scorer and of each bucket's day.
 pub(crate) struct LevelRules {
     scorer: ScorerSettings,
+    visibility: Visibility,
     current_day: u32,
     /// `None` if every bucket has `current_day`, which saves a lookup one cache miss per token.
     bucket_days: Option<Box<[u32]>>,
@@ -41,6 +43,7 @@ impl LevelRules {
         }
         Some(Self {
             scorer: progress.get_usable_scorer()?.clone(),
+            visibility: Visibility::new(shards),
             current_day,
             bucket_days,
         })
@@ -56,6 +59,7 @@ impl LevelRules {
         let groups = tokens.chunks(LOOKUP_GROUP_SIZE);
         for (tokens, levels) in groups.zip(levels.chunks_mut(LOOKUP_GROUP_SIZE)) {
             index.lookup_all(tokens, &mut entries[..tokens.len()]);
+            self.visibility.filter_entries(tokens, &mut entries);
             for ((level, token), entry) in levels.iter_mut().zip(tokens).zip(&entries) {
                 let unix_day = self.bucket_days.as_ref().map_or(self.current_day, |days| {
                     days[usize::from(select_bucket(token.to_hash()))]

@@ -29,6 +29,7 @@ pub(crate) mod search;
 pub(crate) mod service_levels;
 pub(crate) mod shards;
 pub(crate) mod snapshot;
+pub(crate) mod staging;
 pub(crate) mod state;
 mod tally;
 #[cfg(test)]

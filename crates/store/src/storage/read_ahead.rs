@@ -51,7 +51,7 @@ pub(super) fn start_read_ahead<'scope>(
         _ => &[],
     });
     let reports = Vec::from_iter(operations.filter_map(|operation| match operation {
-        Operation::Save(report) => Some(report),
+        Operation::Save(report) | Operation::Stage(report) => Some(report),
         _ => None,
     }));
     if reports.len() < MIN_PARALLEL_ITEMS {

@@ -7,6 +7,7 @@
 //! | `a` | the API tokens, once one has been created |
 //! | `d`, lane, due time, hash of an identifier | empty; `d` alone marks that every row `q` has such a key |
 //! | `e`, expiry time, report ID | empty |
+//! | `g` | [`Staging`](super::staging::Staging) |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `n` | the normalization version of all tokens; 1 if absent |
 //! | `o` | the Unix time of the latest retokenization that a scoring service must learn of |
@@ -37,6 +38,7 @@ pub(super) const SHARD_PREFIX: u8 = b'b';
 pub(super) const LEVEL_CHANGE_PREFIX: u8 = b'c';
 pub(super) const API_TOKENS_KEY: &[u8] = b"a";
 pub(super) const EXPIRY_PREFIX: u8 = b'e';
+pub(super) const STAGING_KEY: &[u8] = b"g";
 pub(crate) const NORMALIZATION_KEY: &[u8] = b"n";
 pub(super) const RETOKENIZATION_KEY: &[u8] = b"o";
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";

@@ -13,7 +13,8 @@ use nilhaven_index::Features;
 use serde::{Deserialize, Serialize};
 
 use super::engine::convert_error;
-use super::schema::{LEVEL_CHANGE_PREFIX, SHARD_PREFIX};
+use super::schema::{LEVEL_CHANGE_PREFIX, SHARD_PREFIX, STAGING_KEY};
+use super::staging::{Staging, VisibleGeneration};
 use super::state::{RECORDS, State};
 use super::transaction::Transaction;
 use crate::codec::{create_corruption_error, decode, encode};
@@ -22,7 +23,7 @@ const BUCKET_BITS: u32 = 12;
 /// Number of equal ranges of token hashes. A shard is a range of buckets.
 pub const BUCKET_COUNT: u16 = 1 << BUCKET_BITS;
 /// With more changes than this, as in an import, every shard is discarded and must be rebuilt.
-const MAX_LEVEL_CHANGES: usize = 1 << 18;
+pub(super) const MAX_LEVEL_CHANGES: usize = 1 << 18;
 
 /// The publisher's record of a shard, which the store does not interpret.
 pub type ShardLabel = Vec<u8>;
@@ -65,11 +66,15 @@ pub(crate) struct Shards {
     /// The end and the build of each range, by whether it is committed and by its start.
     ranges: BTreeMap<(bool, u16), (u16, BuildId)>,
     pub(super) change_count: usize,
+    pub staging: Staging,
 }
 
 impl Shards {
     pub(super) fn load(state: &State) -> io::Result<Self> {
-        let mut shards = Self::default();
+        let mut shards = Self {
+            staging: state.read_value(STAGING_KEY)?.unwrap_or_default(),
+            ..Self::default()
+        };
         let version = state.database.get_version()?;
         for row in version.keyspaces[RECORDS].prefix([SHARD_PREFIX]) {
             let build: Build = decode(&row.value().map_err(convert_error)?)?;
@@ -94,15 +99,24 @@ impl Shards {
         ranges.map(|(&(_, start), (end, id))| (start..*end, &self.builds[id]))
     }
 
-    fn find_build(&mut self, bucket: u16, is_committed: bool) -> Option<&mut Build> {
+    fn find_build(
+        &mut self,
+        bucket: u16,
+        is_committed: bool,
+    ) -> Option<(&mut Build, VisibleGeneration)> {
         let mut earlier = self
             .ranges
             .range((is_committed, 0)..=(is_committed, bucket));
         let (_, (_, id)) = earlier.next_back().filter(|(_, (end, _))| bucket < *end)?;
-        self.builds.get_mut(id)
+        Some((
+            self.builds.get_mut(id)?,
+            self.staging.get_visible_generation(Some(*id)),
+        ))
     }
 
     fn index_builds(&mut self) {
+        self.staging
+            .retain_builds(|id| self.builds.contains_key(id));
         self.ranges.clear();
         self.change_count = 0;
         for build in self.builds.values() {
@@ -174,9 +188,12 @@ impl Transaction<'_> {
             return;
         };
         for is_committed in [false, true] {
-            let Some(build) = self.shards.find_build(select_bucket(hash), is_committed) else {
+            let Some((build, generation)) =
+                self.shards.find_build(select_bucket(hash), is_committed)
+            else {
                 continue;
             };
+            let entries = entries.map(|entry| generation.filter_entry(entry));
             let [previous_level, level] =
                 entries.map(|entry| scorer.compute_level(entry, build.unix_day).value());
             if previous_level == level {

@@ -38,6 +38,7 @@ pub(super) struct PendingTally {
     pub(super) service_level: u8,
     /// See [`Features::live_service_level`].
     pub(super) live_service_level: Option<u8>,
+    staging_generation: u16,
 }
 
 impl PendingTally {
@@ -55,6 +56,7 @@ impl PendingTally {
             was_stored,
             service_level: features.map_or(0, Features::service_level),
             live_service_level: features.and_then(Features::live_service_level),
+            staging_generation: features.map_or(0, Features::staging_generation),
         })
     }
 
@@ -62,10 +64,22 @@ impl PendingTally {
         Some(
             self.tally
                 .to_features()?
+                .with_staging_generation(self.staging_generation)
                 .with_service_level(self.service_level)
                 .with_live_service_level(self.live_service_level),
         )
     }
+}
+
+fn load_tally<'a>(
+    tallies: &'a mut HashMap<Token, PendingTally>,
+    state: &State,
+    token: Token,
+) -> io::Result<&'a mut PendingTally> {
+    Ok(match tallies.entry(token) {
+        hash_map::Entry::Occupied(occupied) => occupied.into_mut(),
+        hash_map::Entry::Vacant(vacant) => vacant.insert(PendingTally::read(state, &token)?),
+    })
 }
 
 /// Changes to a [`State`] that become visible together, at [`Transaction::commit`].
@@ -90,6 +104,8 @@ pub(super) struct Transaction<'a> {
     /// The lane and the due time of each row that the scoring queue has gained.
     pub(super) queued_due_times: Vec<(u8, u64)>,
     pub(super) restarts_activation_delay: bool,
+    /// Whether the operation that is being applied is [`Operation::Stage`].
+    pub(super) is_staging: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -113,6 +129,7 @@ impl<'a> Transaction<'a> {
             are_rules_changed: false,
             queued_due_times: Vec::new(),
             restarts_activation_delay: false,
+            is_staging: false,
         })
     }
 
@@ -155,6 +172,10 @@ impl<'a> Transaction<'a> {
         }
         let apply_operation = |operation: &Operation| match operation {
             Operation::Save(report) => self.save_report(report).map(Outcome::Save),
+            Operation::Stage(report) => self.stage_report(report).map(Outcome::Save),
+            Operation::CommitStaged { log_index } => {
+                Ok(Outcome::Applied(self.commit_staged(*log_index)))
+            }
             Operation::Retract { report_id } => {
                 self.retract_report(report_id).map(Outcome::Retract)
             }
@@ -263,10 +284,13 @@ impl<'a> Transaction<'a> {
         self.progress.service.min_read_index = self.request_sweep();
     }
 
-    fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
+    pub(super) fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
         let inputs = self.read_ahead.as_mut().and_then(Iterator::next);
         let (committed, tallies) = inputs.map(|inputs| (inputs.record, inputs.tallies)).unzip();
         if let Some(existing) = self.find_record(&report.content.report_id, committed)? {
+            if let Some(saved) = &existing.report {
+                self.reveal_report(saved)?;
+            }
             return Ok(match existing.report {
                 Some(saved) if saved.content.revision < report.content.revision => {
                     self.replace_report(&saved, existing.state, report)?;
@@ -368,9 +392,17 @@ impl<'a> Transaction<'a> {
         is_added: bool,
     ) -> io::Result<()> {
         let scorer = self.progress.scorer.clone();
-        let pending = self.load_tally(token)?;
+        let pending = load_tally(&mut self.pending_tallies, self.state, token)?;
         let previous_entry = pending.to_index_entry();
         if is_added {
+            if !self.is_staging {
+                pending.staging_generation = 0;
+            } else if previous_entry.is_none() {
+                pending.staging_generation = self
+                    .shards
+                    .staging
+                    .allocate_entry(self.progress.live_report_count);
+            }
             pending.tally.add_report(features);
             if let Some(scorer) = scorer.filter(|_| features.report_count() > 0) {
                 pending.service_level = scorer.mark_level_outdated(pending.service_level);
@@ -407,16 +439,22 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
+    /// Makes the entry of `token` count, if it is hidden.
+    pub(super) fn reveal_token(&mut self, token: Token) -> io::Result<()> {
+        let pending = self.load_tally(token)?;
+        let previous_entry = pending.to_index_entry();
+        pending.staging_generation = 0;
+        let entry = pending.to_index_entry();
+        self.track_change(token.to_hash(), [previous_entry, entry]);
+        Ok(())
+    }
+
     pub(super) fn load_tally(&mut self, token: Token) -> io::Result<&mut PendingTally> {
-        Ok(match self.pending_tallies.entry(token) {
-            hash_map::Entry::Occupied(occupied) => occupied.into_mut(),
-            hash_map::Entry::Vacant(vacant) => {
-                vacant.insert(PendingTally::read(self.state, &token)?)
-            }
-        })
+        load_tally(&mut self.pending_tallies, self.state, token)
     }
 
     pub(super) fn commit(mut self) -> io::Result<Progress> {
+        self.write_staging();
         let changes = self
             .pending_tallies
             .iter()

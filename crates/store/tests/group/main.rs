@@ -13,3 +13,4 @@ mod random_faults;
 mod recovery;
 mod reports;
 mod scoring;
+mod staging;

@@ -22,7 +22,7 @@ const DAY_MS: u64 = 86_400_000;
 /// The levels that were scanned for each label.
 type Tables = HashMap<Vec<u8>, HashMap<TokenHash, u8>>;
 
-async fn find_publisher(group: &Group) -> &Store {
+pub async fn find_publisher(group: &Group) -> &Store {
     let store = group.get_store(group.find_leader().await);
     wait_until("the leader has a position", || {
         store.get_leader_position().is_some()

@@ -1,0 +1,50 @@
+//! The commit of a staged import.
+
+use nilhaven_crypto::TokenHash;
+use nilhaven_publishing::timing::SECOND;
+use nilhaven_standby::HolderKind;
+use rand::RngExt;
+
+use crate::cluster::*;
+
+/// Stages eight times as many levels as the largest delta holds.
+fn start_commit(cluster: &mut Cluster) {
+    for _ in 0..8 * SIZING.max_delta_capacity {
+        cluster
+            .store
+            .stage_level(TokenHash(cluster.rng.random()), 1);
+    }
+}
+
+#[test]
+fn commit_keeps_the_cover_through_writes_and_a_crash() {
+    let mut cluster = Cluster::start(1);
+    start_commit(&mut cluster);
+    cluster.write_level(0, 4, false);
+    cluster.shard_build_count = 0;
+    cluster.run_until(3 * SECOND, |cluster| cluster.shard_build_count > 15);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.store.is_committing());
+    cluster.restart_nodes(&list_nodes(OWNER));
+    cluster.elect_leader(0);
+    cluster.write_level(1, 2, false);
+    cluster.run_until(5 * SECOND, |cluster| {
+        !cluster.store.is_committing() && cluster.is_acknowledged()
+    });
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.gap_count, 0);
+}
+
+#[test]
+fn commit_ends_without_holders_only_after_a_withdrawal() {
+    let mut cluster = Cluster::start(2);
+    let holders = cluster.list_holder_nodes(HolderKind::Table);
+    cluster.kill_nodes(&holders);
+    start_commit(&mut cluster);
+    cluster.write_level(0, 4, false);
+    cluster.run_until(10 * SECOND, |cluster| !cluster.store.is_committing());
+    assert!(cluster.is_acknowledged());
+    cluster.restart_from_disks(&holders);
+    cluster.run_until(10 * SECOND, Cluster::is_covered);
+}

@@ -1,0 +1,198 @@
+//! Staged reports: when they count, and what their commit guarantees.
+
+use std::ops::Range;
+
+use nilhaven_store::{BUCKET_COUNT, LogPosition, RetractOutcome, SaveOutcome, Store, StoreError};
+
+use crate::harness::{
+    Group, create_report, create_reports, create_token, save_with_retries, wait_for_lookup,
+};
+use crate::publishing::find_publisher;
+
+/// The first reports of an import, which go through the delta.
+const UNHIDDEN_COUNT: usize = 512;
+
+/// Returns the number of levels in the new shard.
+async fn rebuild_shard(store: &Store, buckets: Range<u16>) -> usize {
+    let scan = store.begin_shard(buckets).await.unwrap();
+    let level_count = scan.read_levels().unwrap().len();
+    assert!(store.commit_shard(&scan, vec![1]).await.unwrap());
+    level_count
+}
+
+async fn stage_after_publication(store: &Store, numbers: Range<u64>) -> Vec<LogPosition> {
+    rebuild_shard(store, 0..BUCKET_COUNT).await;
+    let (outcomes, positions) = store.stage_reports(create_reports(numbers)).await.unwrap();
+    assert!(
+        outcomes
+            .iter()
+            .all(|&outcome| outcome == SaveOutcome::Created)
+    );
+    positions
+}
+
+async fn count_flagged(store: &Store, numbers: Range<u64>) -> usize {
+    let mut count = 0;
+    for number in numbers {
+        count += usize::from(wait_for_lookup(store, number).await > 0);
+    }
+    count
+}
+
+async fn count_changes(store: &Store) -> usize {
+    store
+        .read_changes(usize::MAX)
+        .await
+        .unwrap()
+        .changes
+        .unwrap()
+        .len()
+}
+
+#[tokio::test]
+async fn staged_reports_count_exactly_when_a_shard_or_the_delta_has_them() {
+    let mut group = Group::start(3).await;
+    let store = find_publisher(&group).await;
+    let positions = stage_after_publication(store, 0..3000).await;
+    assert_eq!(count_flagged(store, 0..3000).await, UNHIDDEN_COUNT);
+    assert_eq!(count_changes(store).await, UNHIDDEN_COUNT);
+
+    let early_scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
+    assert!(
+        !store
+            .commit_staged_reports(positions.clone())
+            .await
+            .unwrap()
+    );
+    assert_eq!(early_scan.read_levels().unwrap().len(), UNHIDDEN_COUNT);
+    assert!(store.commit_shard(&early_scan, vec![2]).await.unwrap());
+    assert_eq!(count_flagged(store, 0..3000).await, UNHIDDEN_COUNT);
+
+    let first_count = rebuild_shard(store, 0..BUCKET_COUNT / 2).await;
+    let (_, later_positions) = store
+        .stage_reports(create_reports(3000..4000))
+        .await
+        .unwrap();
+    group.kill_all();
+    group.erase_disk(1);
+    group.start_all().await;
+    for (_, store) in group.list_running() {
+        for number in UNHIDDEN_COUNT as u64..3000 {
+            let is_in_first_half = create_token(number).to_hash().to_parts().0 >> 63 == 0;
+            assert_eq!(wait_for_lookup(store, number).await > 0, is_in_first_half);
+        }
+    }
+    let store = find_publisher(&group).await;
+    assert!(
+        !store
+            .commit_staged_reports(positions.clone())
+            .await
+            .unwrap()
+    );
+    let second_count = rebuild_shard(store, BUCKET_COUNT / 2..BUCKET_COUNT).await;
+    assert!(!store.commit_staged_reports(later_positions).await.unwrap());
+    assert!(store.commit_staged_reports(positions).await.unwrap());
+    let published_count = first_count + second_count + count_changes(store).await;
+    assert_eq!(published_count, 3000 + UNHIDDEN_COUNT);
+    assert_eq!(count_flagged(store, 0..4000).await, published_count);
+}
+
+#[tokio::test]
+async fn small_import_and_one_without_shards_need_no_rebuild() {
+    let group = Group::start(1).await;
+    let store = find_publisher(&group).await;
+    let (_, positions) = store.stage_reports(create_reports(0..2000)).await.unwrap();
+    assert!(store.commit_staged_reports(positions).await.unwrap());
+    let positions = stage_after_publication(store, 2000..2300).await;
+    assert!(store.commit_staged_reports(positions).await.unwrap());
+    assert_eq!(count_flagged(store, 0..2300).await, 2300);
+}
+
+#[tokio::test]
+async fn acknowledged_writes_apply_at_once_to_staged_reports() {
+    let group = Group::start(1).await;
+    let store = find_publisher(&group).await;
+    let positions = stage_after_publication(store, 0..1000).await;
+    let mut reports = create_reports(900..901);
+    reports.push(create_report("live", &[901]));
+    let outcomes = save_with_retries(store, reports).await;
+    assert_eq!(outcomes, [SaveOutcome::Duplicate, SaveOutcome::Created]);
+    assert_eq!(
+        store.retract_report("report-902").await.unwrap(),
+        RetractOutcome::Retracted
+    );
+
+    let mut reports = create_reports(902..904);
+    reports.extend([
+        create_report("report-904", &[1]),
+        create_report("second", &[905]),
+    ]);
+    let (outcomes, _) = store.stage_reports(reports).await.unwrap();
+    use SaveOutcome::{Conflict, Created, Duplicate, Retracted};
+    assert_eq!(outcomes, [Retracted, Duplicate, Conflict, Created]);
+    assert_eq!(count_flagged(store, 900..902).await, 2);
+    assert_eq!(count_flagged(store, 902..1000).await, 0);
+    assert_eq!(count_changes(store).await, UNHIDDEN_COUNT + 2);
+
+    assert!(!store.commit_staged_reports(positions).await.unwrap());
+    assert_eq!(rebuild_shard(store, 0..BUCKET_COUNT).await, 999);
+    assert_eq!(wait_for_lookup(store, 902).await, 0);
+}
+
+#[tokio::test]
+async fn commit_fails_if_old_disks_lack_a_staged_batch() {
+    let mut group = Group::start(1).await;
+    group.kill_all();
+    group.save_disk(0);
+    group.start_all().await;
+    let mut positions = stage_after_publication(find_publisher(&group).await, 0..10).await;
+    group.kill_all();
+    group.restore_disk(0);
+    group.start_all().await;
+    let store = find_publisher(&group).await;
+    let later_positions = stage_after_publication(store, 10..20).await;
+    positions.extend(&later_positions);
+    let result = store.commit_staged_reports(positions).await;
+    assert!(
+        matches!(result, Err(StoreError::StagedBatchesLost)),
+        "{result:?}"
+    );
+    assert!(store.commit_staged_reports(later_positions).await.unwrap());
+}
+
+#[tokio::test]
+async fn abandoned_import_is_committed() {
+    let mut group = Group::new(1);
+    group.options.staging_idle_timeout_ms = 500;
+    group.start_all().await;
+    let store = find_publisher(&group).await;
+    store.stage_reports(create_reports(0..1000)).await.unwrap();
+    group
+        .wait_for_level(999, wait_for_lookup(store, 0).await)
+        .await;
+    assert_eq!(count_flagged(store, 0..1000).await, 1000);
+}
+
+#[tokio::test]
+async fn staging_pauses_before_the_delta_overflows() {
+    let group = Group::start(1).await;
+    let store = find_publisher(&group).await;
+    rebuild_shard(store, 0..BUCKET_COUNT).await;
+    let numbers = Vec::from_iter(0..1 << 17);
+    for chunk in numbers.chunks(1 << 13) {
+        let reports = chunk
+            .chunks(64)
+            .map(|tokens| create_report(tokens[0], tokens));
+        store.wait_for_staging_capacity().await.unwrap();
+        save_with_retries(store, reports.collect()).await;
+    }
+    let result = store.wait_for_staging_capacity().await;
+    assert!(
+        matches!(result, Err(StoreError::StagingPaused)),
+        "{result:?}"
+    );
+    for buckets in store.read_changes(0).await.unwrap().outdated_shards {
+        rebuild_shard(store, buckets).await;
+    }
+    store.wait_for_staging_capacity().await.unwrap();
+}
