@@ -30,6 +30,9 @@ pub struct QueryRequest<I = Identifier> {
     /// If true, an invalid identifier gets an error entry instead of failing the query.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub skip_invalid: Option<bool>,
+    /// If true, a provisional refusal replaces a new verdict that would omit a member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub require_complete: Option<bool>,
 }
 
 impl Default for QueryRequest {
@@ -41,6 +44,7 @@ impl Default for QueryRequest {
             identifiers: Vec::new(),
             deadline_ms: None,
             skip_invalid: None,
+            require_complete: None,
         }
     }
 }

@@ -332,6 +332,8 @@ pub struct ValidQuery {
     pub received_at: Instant,
     /// Whether the query must not be scored. An ID without an answer gets [`QueryError::Conflict`].
     pub is_retry_only: bool,
+    /// Whether a provisional refusal replaces a new verdict that would omit a member.
+    pub requires_complete: bool,
 }
 
 /// The answer to a query.

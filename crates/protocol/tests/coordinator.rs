@@ -144,6 +144,7 @@ fn create_query(number: usize) -> MemberQuery {
             successors: vec![0].into(),
             share_slacks: Default::default(),
             is_retry_only: false,
+            requires_complete: false,
         },
     }
 }

@@ -94,6 +94,7 @@ class AsyncClient:
         created_at: datetime | None = None,
         deadline_ms: int | None = None,
         skip_invalid: bool = False,
+        require_complete: bool = False,
     ) -> VerdictResponse | Refusal:
         """Ask the consortium about 1 to 8 identifiers.
 
@@ -102,6 +103,8 @@ class AsyncClient:
 
         With `skip_invalid`, an invalid identifier becomes a `SkippedIdentifier` in the response
         instead of raising `ProblemError`, unless none is valid.
+
+        With `require_complete`, a provisional `Refusal` replaces a verdict that omits a member.
         """
         if query_id is None and payment_id is None:
             query_id = create_query_id()
@@ -112,6 +115,7 @@ class AsyncClient:
             "identifiers": encode_identifiers(identifiers),
             "deadline_ms": deadline_ms,
             "skip_invalid": skip_invalid or None,
+            "require_complete": require_complete or None,
         }
         return await self._pool.execute(
             Request("POST", "/v1/verdicts", decode_query_response, drop_none(body)),

@@ -27,6 +27,8 @@ pub struct Request {
     is_conflict: bool,
     /// Whether it only looks for an existing answer.
     pub is_retry_only: bool,
+    /// Whether it prefers a provisional refusal to an incomplete verdict.
+    pub requires_complete: bool,
 }
 
 impl Request {
@@ -40,6 +42,7 @@ impl Request {
             },
             is_conflict: false,
             is_retry_only: false,
+            requires_complete: false,
         }
     }
 
@@ -49,6 +52,7 @@ impl Request {
             key: entry.key,
             is_conflict,
             is_retry_only: false,
+            requires_complete: false,
         });
         requests.find(|request| request.compute_fingerprint() == entry.fingerprint)
     }
@@ -91,6 +95,7 @@ impl Request {
             identifiers: self.list_indices().map(create_identifier).collect(),
             timeout: None,
             is_retry_only: self.is_retry_only,
+            requires_complete: self.requires_complete,
         }
     }
 

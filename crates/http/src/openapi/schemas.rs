@@ -134,6 +134,10 @@ fn build_query_schemas() -> Value {
             "type": ["integer", "null"], "minimum": 1, "maximum": MAX_DEADLINE_MS,
             "description": "Shortens this node's wait; it cannot extend it.",
         },
+        "require_complete": allow_null(describe_type(
+            "boolean",
+            "Gives a provisional refusal instead of a new verdict that would omit a member.",
+        )),
         "skip_invalid": allow_null(describe_type(
             "boolean",
             "Gives an invalid identifier an error entry. The query fails only if none is valid.",
@@ -176,6 +180,7 @@ fn build_query_schemas() -> Value {
         "created_at",
         "deadline_ms",
         "skip_invalid",
+        "require_complete",
     ];
     json!({
         "QueryRequest": add_example(

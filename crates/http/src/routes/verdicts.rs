@@ -123,6 +123,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
                 deadline: validate_deadline(request.deadline_ms).unwrap_or_default(),
                 received_at,
                 is_retry_only: true,
+                requires_complete: false,
             };
             match self.backend.query(query).await {
                 Err(QueryError::Conflict) => {}
@@ -145,6 +146,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
                 query_id,
                 identifiers: normalize_query(&request, &mut skipped)?,
                 is_retry_only: false,
+                requires_complete: request.require_complete == Some(true),
                 deadline,
                 received_at,
             }),

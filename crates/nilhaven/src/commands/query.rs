@@ -85,6 +85,9 @@ pub struct QueryArgs {
     /// Query the valid identifiers even if others are invalid.
     #[arg(long)]
     skip_invalid: bool,
+    /// Get a provisional refusal instead of a verdict that omits a member.
+    #[arg(long)]
+    require_complete: bool,
     /// Print the response of the HTTP API.
     #[arg(long)]
     json: bool,
@@ -106,6 +109,7 @@ pub fn run_query(args: QueryArgs) -> anyhow::Result<()> {
         identifiers: args.identifiers.into_identifiers()?,
         deadline_ms: args.deadline_ms,
         skip_invalid: args.skip_invalid.then_some(true),
+        require_complete: args.require_complete.then_some(true),
     };
     let response = block_on(async { Ok(client.query(&request).await?) })?;
     print_result(args.json, &response, &format_response(&request, &response)?)

@@ -170,3 +170,36 @@ fn advice_matches_the_queries_for_every_pair_of_stopped_members() {
         });
     }
 }
+
+#[test]
+fn query_that_requires_all_members_is_refused_until_an_uncovered_one_returns() {
+    let cluster = start_cluster();
+    cluster.wait_for_holder_count("m02-0", 5);
+    // The member publishes again 2 s after an unstaged import, so a slow kill needs another one.
+    wait_until("a verdict without the member", || {
+        import_reports(&cluster, 1_000);
+        cluster.kill_member("m02");
+        std::thread::sleep(VISIBILITY_DELAY);
+        let verdict = cluster
+            .query_until_final("m00-0", &build_query(&["mule"]))
+            .json;
+        if verdict["complete"] == false {
+            return Ok(());
+        }
+        cluster.restart_member("m02");
+        Err(verdict)
+    });
+    let mut query = build_query(&["mule"]);
+    query["require_complete"] = true.into();
+    wait_until("a refusal by the coordinator", || {
+        let refusal = cluster.query_once("m00-0", &query).json;
+        assert_eq!(refusal["final"], false, "{refusal}");
+        (refusal["cause"] == "too_few_responders")
+            .then_some(())
+            .ok_or(refusal)
+    });
+    cluster.restart_member("m02");
+    let verdict = cluster.query_until_final("m00-0", &query).json;
+    assert_eq!(verdict["complete"], true);
+    assert_eq!(verdict["identifiers"][0]["flagged_by"], 1);
+}

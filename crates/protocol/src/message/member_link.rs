@@ -229,6 +229,9 @@ pub struct Submit {
     pub sealed_tokens: PerIdentifier<SealedToken>,
     /// Whether only an earlier value of the query ID may be opened. Members never score such a query.
     pub is_retry_only: bool,
+    /// Whether the coordinator rejects the query instead of proposing sums that omit a member. A value
+    /// that the ID already has is opened all the same.
+    pub requires_complete: bool,
     /// The last moment that leaves time for hops 6 and 7, on the receiver's monotonic clock.
     pub cut_off: Micros,
     /// When the gateway stops waiting, on the receiver's monotonic clock.

@@ -50,6 +50,7 @@ pub fn create_submit() -> Submit {
         successors: smallvec![4, 1],
         share_slacks: [25, 0, 3, 25, 0, 0, 0, 0, 0],
         is_retry_only: true,
+        requires_complete: true,
     }
 }
 
@@ -216,6 +217,7 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
         identifiers: smallvec![b"ab"[..].into()],
         timeout: Some(100_000),
         is_retry_only: true,
+        requires_complete: true,
     };
     let verdict = Outcome::Verdict {
         identifiers: smallvec![(

@@ -226,7 +226,7 @@ fn describe_outcome(trace: &QueryTrace) -> (&'static str, String) {
             ),
             Rejection::TooFewResponders => (
                 RefusalCause::TooFewResponders.as_str(),
-                "fewer than k members had answered the coordinator by the cut-off",
+                "fewer than k members had answered the coordinator by the cut-off, or fewer than all with require_complete",
             ),
             Rejection::QuotaExceeded => (
                 ProblemCode::QuotaExceeded.as_str(),

@@ -98,6 +98,7 @@ impl Node {
             identifiers: query.identifiers.iter().map(convert_identifier).collect(),
             timeout: query.deadline.map(|timeout| timeout.as_micros() as Micros),
             is_retry_only: query.is_retry_only,
+            requires_complete: query.requires_complete,
         };
         let received_at = convert_to_micros(query.received_at);
         let had_committee_time = self.has_committee_time();

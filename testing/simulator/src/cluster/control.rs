@@ -294,6 +294,7 @@ impl Cluster {
                 successors: Default::default(),
                 share_slacks: Default::default(),
                 is_retry_only: false,
+                requires_complete: false,
             };
             if !proposer.join_query(request.key, 0, &submit) {
                 proposer.start_query(request.key, 0, &submit, now);

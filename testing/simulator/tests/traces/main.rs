@@ -3,6 +3,7 @@
 mod altered_sums;
 mod attestation;
 mod audits;
+mod complete_verdicts;
 mod conflicts;
 mod covering;
 mod false_ballots;

@@ -11,11 +11,21 @@ use crate::aggregator::node::AggregatorEvent;
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
 use crate::member_set::MemberSet;
 use crate::message::Rejection;
-use crate::query::PerIdentifier;
+use crate::query::{PerIdentifier, QueryKey};
 use crate::value::{Basis, Entry, Scoring};
 
 /// The members that are covered in a query: each one's index, and the position of its decoded values.
 type CoverChoice = SmallVec<[(usize, usize); 8]>;
+
+/// Ends the queries with `keys` without a new value, so that a retry can get one.
+fn reject_provisionally(keys: &[QueryKey], context: &mut Context<'_>) {
+    let rejection = if context.is_isolated {
+        Rejection::Unavailable
+    } else {
+        Rejection::TooFewResponders
+    };
+    (context.proposer).handle_shortfall(keys, rejection, context.now, context.outbox);
+}
 
 impl Collection {
     /// Passes the sums of `queries` to the proposer, and returns those that lack k live members.
@@ -146,6 +156,10 @@ impl Collection {
                 unanswered.push(query);
                 continue;
             };
+            if query.requires_complete && !cohorts.are_all_whole() {
+                reject_provisionally(&[query.key], context);
+                continue;
+            }
             slots.extend(query.slots.iter().map(|&slot| slot as usize));
             sets.resize(slots.len(), set);
             closed.push(query);
@@ -191,15 +205,8 @@ impl Collection {
                 .map(|query| query.create_entry(PerIdentifier::new()));
             return self.propose_values(None, entries.collect(), context);
         }
-        let rejection = if context.is_isolated {
-            Rejection::Unavailable
-        } else {
-            Rejection::TooFewResponders
-        };
         let keys = Vec::from_iter(queries.iter().map(|query| query.key));
-        context
-            .proposer
-            .handle_shortfall(&keys, rejection, context.now, context.outbox);
+        reject_provisionally(&keys, context);
     }
 
     fn propose_values(

@@ -147,6 +147,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             successors: Default::default(),
             share_slacks: Default::default(),
             is_retry_only: false,
+            requires_complete: false,
         },
     };
 

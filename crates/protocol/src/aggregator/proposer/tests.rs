@@ -45,6 +45,7 @@ fn create_submit(failed_coordinators: NodeBits) -> Submit {
         successors: Default::default(),
         share_slacks: Default::default(),
         is_retry_only: false,
+        requires_complete: false,
     }
 }
 
