@@ -50,6 +50,15 @@ The payloads are 40 kB/s of the 65; the rest is rounding to pages.
 - **The store shares the disk,** so tables leave it a reserve.
 - **A removed member** never applies the manifest that removes it, so it needed a check of its own.
 
+## Attack
+
+The independent reviewer of the design, a model, found no wrong answer, and three points on erasure. A retracted level stays on disk until its shard rotates, and a removed node that
+never gets the manifest keeps its files: the manual says both. A node with an old manifest can load a kind that it has since lost. It accepts the other kind only under the new manifest,
+which replaces the first, and the owner has then built every shard under new keys.
+
+A second model found that disk backups outlive an erasure, and that the reserve is less than a compaction needs; both are in the manual. Two of its findings stay: loading delays the node's own readiness,
+and a restart no longer clears a single holder's versions of a session that its restored owner lost before any minimum. That holder refuses the owner until its next higher term.
+
 ## Tests
 
 With receipts that do not wait, `cover_survives_a_crash_of_every_member_at_the_acknowledgement` fails. The earlier tests of restarts now start

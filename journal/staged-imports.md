@@ -38,6 +38,17 @@ Nothing in the API names rows, so the ingestion of sorted files can replace the 
 The first test run found that setting an entry's service level cleared the new bits, so nothing was hidden. The end-to-end test passed all the
 same, because 4,000 changes fit in a grown delta; the store's tests count the changes.
 
+## Attack
+
+The independent reviewer of the design, a model, read the change.
+
+| finding | result |
+|---|---|
+| A staged higher revision that swaps identifiers drops the old ones at once, and hides the new ones. | Real. A replacement is never hidden. |
+| Hidden entries raise the capacity, so the layout changes during staging. | Tested at ten times the capacity, with a crash, and on a cluster at 15 times: no withdrawal. |
+| During a long first rebuild, each commit would discard the shards after five reads, and restart it. | Real. The count restarts with each new shard, and the limit is 60 reads while holders are reachable. |
+| After a crash during a commit, holders can attribute a whole range of changes. | True of any write, but larger. It is in the threat model. |
+
 ## Measured
 
 Six members of three nodes, on 32 shared cores at a load average of about 30, one run each. The new code is a debug build and 0.5.0 a release build, so the times

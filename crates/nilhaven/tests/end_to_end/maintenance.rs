@@ -173,7 +173,8 @@ fn advice_matches_the_queries_for_every_pair_of_stopped_members() {
 
 #[test]
 fn query_that_requires_all_members_is_refused_until_an_uncovered_one_returns() {
-    let cluster = start_cluster();
+    let cluster =
+        TestCluster::start_with(|spec| (spec.nodes_per_member, spec.min_responders) = (1, 2));
     cluster.wait_for_holder_count("m02-0", 5);
     // The member publishes again 2 s after an unstaged import, so a slow kill needs another one.
     wait_until("a verdict without the member", || {

@@ -36,8 +36,10 @@ const MAX_SENT_VERSIONS: usize = 3;
 /// The changes that accumulate while discarded shards are rebuilt cause one more rebuild, if that
 /// costs less than this many deltas with them.
 const MAX_REBUILD_COST_IN_DELTAS: usize = 32;
-/// After this many reads in a withdrawal, a commit of staged reports stops waiting for the holders.
-const MAX_WITHDRAWN_COMMIT_READS: u32 = 5;
+/// After this many reads in a withdrawal without a new shard, a commit of staged reports stops waiting.
+const MAX_STALLED_COMMIT_READS: u32 = 60;
+/// The same if no holders are reachable.
+const MAX_ISOLATED_COMMIT_READS: u32 = 5;
 
 struct SentVersion {
     id: PayloadId,
@@ -73,7 +75,7 @@ pub(crate) struct Publisher {
     follows_discard: bool,
     /// [`Changes::outdated_shards`] of the last read.
     outdated_shards: Vec<Range<u16>>,
-    /// The consecutive reads that had outdated shards while the owner was withdrawn.
+    /// The consecutive reads that had outdated shards while the owner was withdrawn, since the last new shard.
     withdrawn_commit_reads: u32,
     next_timeout: Micros,
 }
@@ -219,6 +221,9 @@ impl Publisher {
             }
             StoreReply::BuildShard(id, shard) => self.shards.handle_built(id, shard, context, now),
             StoreReply::CommitShard(id, is_committed) => {
+                if is_committed {
+                    self.withdrawn_commit_reads = 0;
+                }
                 self.shards.finish_job(id);
                 self.schedule_shards(context, now);
                 let is_last_job = self.shards.count_active_jobs() == 0;
@@ -232,7 +237,7 @@ impl Publisher {
 
     fn handle_changes(&mut self, view: Changes, context: &mut Context, now: Micros) {
         (self.level_changes).handle_read(Some(&view), self.next_sequence, now);
-        self.set_outdated_shards(&view, context);
+        self.set_outdated_shards(&view, context, now);
         if !context.has_holders() {
             if view.shards.iter().any(|(_, label)| label.is_some()) {
                 context.store_requests.push_back(StoreRequest::ClearLabels);
@@ -275,7 +280,7 @@ impl Publisher {
     }
 
     /// An owner that stays withdrawn has no cover to keep. Without shards, staged reports count at once.
-    fn set_outdated_shards(&mut self, view: &Changes, context: &mut Context) {
+    fn set_outdated_shards(&mut self, view: &Changes, context: &mut Context, now: Micros) {
         self.outdated_shards.clone_from(&view.outdated_shards);
         let is_waiting = self.gate.is_withdrawn && !self.outdated_shards.is_empty();
         self.withdrawn_commit_reads = if is_waiting {
@@ -283,7 +288,11 @@ impl Publisher {
         } else {
             0
         };
-        if self.withdrawn_commit_reads >= MAX_WITHDRAWN_COMMIT_READS {
+        let max_reads = match self.can_publish(context, now) {
+            true => MAX_STALLED_COMMIT_READS,
+            false => MAX_ISOLATED_COMMIT_READS,
+        };
+        if self.withdrawn_commit_reads >= max_reads {
             context.store_requests.push_back(StoreRequest::ClearLabels);
         }
     }

@@ -7,9 +7,9 @@ use rand::RngExt;
 
 use crate::cluster::*;
 
-/// Stages eight times as many levels as the largest delta holds.
+/// Stages ten times as many levels as the shards or the largest delta hold.
 fn start_commit(cluster: &mut Cluster) {
-    for _ in 0..8 * SIZING.max_delta_capacity {
+    for _ in 0..10 * SIZING.max_delta_capacity {
         cluster
             .store
             .stage_level(TokenHash(cluster.rng.random()), 1);
@@ -47,4 +47,20 @@ fn commit_ends_without_holders_only_after_a_withdrawal() {
     assert!(cluster.is_acknowledged());
     cluster.restart_from_disks(&holders);
     cluster.run_until(10 * SECOND, Cluster::is_covered);
+}
+
+#[test]
+fn commit_does_not_restart_a_slow_rebuild() {
+    let mut cluster = Cluster::start(3);
+    cluster.set_bandwidth(10_000, 0);
+    (0..400).for_each(|index| cluster.write_level(index, 2, true));
+    cluster.run_for(SECOND);
+    start_commit(&mut cluster);
+    cluster.run_until(10 * SECOND, |cluster| cluster.store.has_labels());
+    let started_at = cluster.now;
+    cluster.run_until(120 * SECOND, |cluster| {
+        assert!(cluster.store.has_labels());
+        !cluster.store.is_committing()
+    });
+    assert!(cluster.now > started_at + 6 * SECOND);
 }

@@ -40,6 +40,8 @@ impl Transaction<'_> {
         saved_state: ReportState,
         amended: &StoredReport,
     ) -> io::Result<()> {
+        // Hiding the new identifiers would leave neither revision counting in full.
+        self.is_staging = false;
         let expiry_key = ExpiryEntry::from_report(saved).map(|entry| entry.to_key());
         let saved_keys = list_search_keys(saved).chain(expiry_key);
         self.pending_rows.extend(saved_keys.map(|key| (key, None)));

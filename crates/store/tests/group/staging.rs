@@ -140,6 +140,19 @@ async fn acknowledged_writes_apply_at_once_to_staged_reports() {
 }
 
 #[tokio::test]
+async fn staged_revision_of_a_saved_report_is_never_hidden() {
+    let group = Group::start(1).await;
+    let store = find_publisher(&group).await;
+    save_with_retries(store, vec![create_report("case", &[5000, 5001])]).await;
+    stage_after_publication(store, 0..1000).await;
+    let mut amended = create_report("case", &[5001, 5002]);
+    amended.content.revision = 2;
+    store.stage_reports(vec![amended]).await.unwrap();
+    assert_eq!(count_flagged(store, 5000..5001).await, 0);
+    assert_eq!(count_flagged(store, 5001..5003).await, 2);
+}
+
+#[tokio::test]
 async fn commit_fails_if_old_disks_lack_a_staged_batch() {
     let mut group = Group::start(1).await;
     group.kill_all();
