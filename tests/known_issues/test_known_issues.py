@@ -47,7 +47,6 @@ REPRODUCTIONS = [
     expect_failure("follower_cut_from_leader_fails_reads", is_race=True),
     # The spent budget depends on which batches overlap.
     expect_failure("repeated_identifiers_pass_budget_check", is_race=True),
-    expect_failure("uncovered_member_omits_cohort_mate"),
     expect_failure("rolling_restart_omits_members", is_race=True),
     expect_failure("aggregator_misses_approval"),
     expect_failure("removal_isolates_member"),
