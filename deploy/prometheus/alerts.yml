@@ -267,7 +267,13 @@ groups:
         expr: nilhaven_fault{cause="migration_stalled"} == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lacks the OPRF budget to update its saved reports, so verdicts can miss them"
+          summary: "{{ $labels.instance }} lacks the OPRF budget to update its saved reports, so verdicts omit its member"
+
+      - alert: NilhavenPeerMisconfigured
+        expr: nilhaven_fault{cause=~"wrong_protocol|duplicate_node"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has the fault {{ $labels.cause }}; nilhaven status names the node"
 
       - alert: NilhavenDecisionDiskSlow
         expr: nilhaven_fault{cause="disk_slow"} == 1

@@ -148,6 +148,8 @@ tests:
       - {series: 'nilhaven_fault{cause="queries_timing_out"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="verdicts_incomplete"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="migration_stalled"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="wrong_protocol"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="duplicate_node"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="disk_slow"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="member_missing",member="m03"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="member_links_slow",member="m03"}', values: 0x7 1x3 0x8}
@@ -168,6 +170,7 @@ tests:
           - {labels: '{alertname="NilhavenQueriesTimingOut"}', value: 1}
           - {labels: '{alertname="NilhavenVerdictsIncomplete"}', value: 1}
           - {labels: '{alertname="NilhavenMigrationStalled"}', value: 1}
+          - {labels: '{alertname="NilhavenPeerMisconfigured"}', value: 2}
           - {labels: '{alertname="NilhavenDecisionDiskSlow"}', value: 1}
           - {labels: '{alertname="NilhavenMemberMissing", member="m03"}', value: 1}
           - {labels: '{alertname="NilhavenMemberLinksSlow", member="m03"}', value: 1}

@@ -40,6 +40,10 @@ pub enum FaultCause {
     MemberLate,
     /// The member lacks the OPRF budget to update the reports that an earlier release saved.
     MigrationStalled,
+    /// A peer runs a release with another wire version.
+    WrongProtocol,
+    /// Two processes have one node number.
+    DuplicateNode,
     /// A cause that a newer release added.
     #[serde(other)]
     Unknown,
@@ -47,7 +51,7 @@ pub enum FaultCause {
 
 impl FaultCause {
     /// The causes that a node reports, in declaration order.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 13] = [
         Self::OwnLinksSlow,
         Self::AggregatorsSlow,
         Self::OwnAnswersLate,
@@ -59,6 +63,8 @@ impl FaultCause {
         Self::MemberLinksSlow,
         Self::MemberLate,
         Self::MigrationStalled,
+        Self::WrongProtocol,
+        Self::DuplicateNode,
     ];
 
     /// Returns the cause as it appears in JSON.
@@ -75,6 +81,8 @@ impl FaultCause {
             Self::MemberLinksSlow => "member_links_slow",
             Self::MemberLate => "member_late",
             Self::MigrationStalled => "migration_stalled",
+            Self::WrongProtocol => "wrong_protocol",
+            Self::DuplicateNode => "duplicate_node",
             Self::Unknown => "unknown",
         }
     }

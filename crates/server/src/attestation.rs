@@ -69,10 +69,17 @@ pub fn describe_wait(
     get_name: impl Fn(u8) -> String,
 ) -> String {
     let join_names = |nodes| Vec::from_iter(list_nodes(nodes).map(&get_name)).join(", ");
-    let mut text = format!(
-        "{subject} cannot recover without {}: start each missing node, or a replacement with an empty disk",
-        join_names(wait.missing_nodes)
-    );
+    let missing_names = join_names(wait.missing_nodes);
+    let mut text = if wait.missing_nodes.count_ones() > 1 {
+        format!(
+            "{subject} cannot recover without one or more of {missing_names}: start missing nodes until {required_count} \
+             vote or are attested; failing that, start all of them, or replacements with empty disks"
+        )
+    } else {
+        format!(
+            "{subject} cannot recover without {missing_names}: start it, or a replacement with an empty disk"
+        )
+    };
     if wait.unattested_nodes != 0 {
         text += &format!(
             "; {required_count} nodes also suffice if they vote or are attested (not attested: {}); ",
@@ -102,5 +109,23 @@ pub async fn log_waits(describe: impl Fn() -> Option<String>) {
             }
             (logged, logged_at) = (description, Instant::now());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_for_several_nodes_does_not_ask_for_all_of_them() {
+        let wait = RecoveryWait {
+            missing_nodes: 0b111,
+            unattested_nodes: 0,
+            incarnation: 1,
+            refusal: None,
+        };
+        let text = describe_wait("the store", wait, 3, |node| format!("node {node}"));
+        let expected = "one or more of node 0, node 1, node 2: start missing nodes until 3 vote";
+        assert!(text.contains(expected), "{text}");
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use nilhaven_api::{Fault, FaultCause};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
+use nilhaven_transport::LinkFaults;
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Round trips of 60 ms leave a query no spare time.
@@ -64,6 +65,18 @@ impl FaultDetector {
                 self.0.remove(&key);
             }
         }
+    }
+
+    /// Adds one sample of each link fault. An earlier entry of `endpoints` takes precedence.
+    pub fn add_link_samples(&mut self, endpoints: &[LinkFaults], now: Micros) {
+        let detail = endpoints
+            .iter()
+            .find_map(|faults| faults.wrong_protocol.clone());
+        self.add_sample(FaultCause::WrongProtocol, None, detail, now);
+        let detail = endpoints
+            .iter()
+            .find_map(|faults| faults.duplicate_node.clone());
+        self.add_sample(FaultCause::DuplicateNode, None, detail, now);
     }
 
     pub fn list_faults(&self, now: Micros) -> Vec<Fault> {

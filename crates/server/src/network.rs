@@ -128,7 +128,7 @@ impl Network {
             trust: Trust::default(),
             faults: self.faults.clone(),
         };
-        let (endpoint, poller) = Endpoint::start_with_poller(config, &[])?;
+        let (endpoint, poller) = Endpoint::start_with_poller(config)?;
         self.endpoint.get_or_init(|| endpoint);
         Ok(poller)
     }

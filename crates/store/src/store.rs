@@ -407,6 +407,11 @@ impl Store {
         self.inner.node.links.endpoint.share_listener(secondary);
     }
 
+    /// Returns the faults of the links to the siblings since the previous call.
+    pub fn take_link_faults(&self) -> nilhaven_transport::LinkFaults {
+        self.inner.node.links.endpoint.take_link_faults()
+    }
+
     /// Sets the clock that decides expiry and decay. Until then the time is unknown, and both stop.
     pub fn set_unix_clock(&self, clock: UnixClock) {
         *self.inner.node.unix_clock.write() = clock;

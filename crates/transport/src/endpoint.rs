@@ -23,6 +23,7 @@ use crate::establish::{accept_connections, bind_listener, dial_repeatedly};
 use crate::faults::Faults;
 use crate::framing::MAX_FRAME_BYTES;
 use crate::link::{Link, SendError};
+use crate::link_faults::LinkFaults;
 use crate::poller::{Poller, WakeList};
 use crate::trust::{Organization, Trust, read_node_id};
 use crate::wake_timer::{Tick, TickClock, WakeTimer};
@@ -107,17 +108,15 @@ pub struct ByteCounts {
 pub struct Endpoint(Arc<Shared>);
 
 pub(crate) struct Shared {
-    local: NodeId,
+    pub(crate) local: NodeId,
     local_address: Option<SocketAddr>,
     pub(crate) protocol: &'static str,
-    /// In order of preference. The last is `protocol`.
-    pub(crate) offered_protocols: Vec<&'static str>,
     pub(crate) runtime: Handle,
     pub(crate) wake_list: Arc<WakeList>,
     pub(crate) server_config: Arc<ServerConfig>,
     pub(crate) connector: TlsConnector,
     pub(crate) secondary_protocol: Option<&'static str>,
-    /// Gets the accepted connections that ask for none of `offered_protocols`.
+    /// Gets the accepted connections that do not ask for `protocol`.
     pub(crate) secondary_endpoint: SetOnce<Arc<Shared>>,
     /// Locked before `links` where both are held.
     pub(crate) trust: Arc<RwLock<Trust>>,
@@ -129,6 +128,7 @@ pub(crate) struct Shared {
     /// Dropping a sender cancels the task that dials that target.
     dialers: Mutex<HashMap<(NodeId, String), watch::Sender<()>>>,
     pub(crate) dial_errors: Mutex<HashMap<NodeId, String>>,
+    pub(crate) link_faults: Mutex<LinkFaults>,
     background_tasks: Mutex<JoinSet<()>>,
     external_counters: Counters,
     internal_counters: Counters,
@@ -137,29 +137,15 @@ pub(crate) struct Shared {
 impl Endpoint {
     /// Starts the endpoint on the current Tokio runtime. Its methods may be called from any thread.
     pub fn start(config: EndpointConfig, handler: Arc<dyn Handler>) -> Result<Self, StartError> {
-        Self::start_with_newer_protocols(config, &[], handler)
-    }
-
-    /// Like [`Self::start`], but each connection uses the first of `newer_protocols` that its peer
-    /// supports, and otherwise [`EndpointConfig::protocol`]. See [`Self::get_peer_protocol`].
-    pub fn start_with_newer_protocols(
-        config: EndpointConfig,
-        newer_protocols: &[&'static str],
-        handler: Arc<dyn Handler>,
-    ) -> Result<Self, StartError> {
-        let (endpoint, poller) = Self::start_with_poller(config, newer_protocols)?;
+        let (endpoint, poller) = Self::start_with_poller(config)?;
         tokio::spawn(poller.deliver_events(handler));
         Ok(endpoint)
     }
 
-    /// Like [`Self::start_with_newer_protocols`], but no task transfers frames. The caller does that
+    /// Like [`Self::start`], but no task transfers frames. The caller does that
     /// with the [`Poller`], on the current runtime.
-    pub fn start_with_poller(
-        config: EndpointConfig,
-        newer_protocols: &[&'static str],
-    ) -> Result<(Self, Poller), StartError> {
+    pub fn start_with_poller(config: EndpointConfig) -> Result<(Self, Poller), StartError> {
         let local = config.local;
-        let offered_protocols = [newer_protocols, &[config.protocol]].concat();
         let named = read_node_id(
             config
                 .certificate_chain
@@ -173,7 +159,7 @@ impl Endpoint {
         let (server_config, connector) = crate::tls::configure_tls(
             config.certificate_chain,
             config.private_key,
-            &offered_protocols,
+            &[config.protocol],
             trust.clone(),
         )?;
         let listener = config.listen.map(|address| {
@@ -188,7 +174,6 @@ impl Endpoint {
                 .as_ref()
                 .and_then(|socket| socket.local_addr().ok()),
             protocol: config.protocol,
-            offered_protocols,
             runtime: Handle::current(),
             wake_list: Arc::default(),
             server_config,
@@ -203,6 +188,7 @@ impl Endpoint {
             idle_timeout: watch::Sender::new(DEFAULT_IDLE_TIMEOUT),
             dialers: Mutex::default(),
             dial_errors: Mutex::default(),
+            link_faults: Mutex::default(),
             background_tasks: Mutex::default(),
             external_counters: Counters::default(),
             internal_counters: Counters::default(),
@@ -326,9 +312,9 @@ impl Endpoint {
         links.get(&peer).is_some_and(|link| link.is_open())
     }
 
-    /// Returns the ALPN name of the current connection to `peer`, if there is one.
-    pub fn get_peer_protocol(&self, peer: NodeId) -> Option<&'static str> {
-        Some(self.0.links.read().get(&peer)?.protocol)
+    /// Returns the faults since the previous call.
+    pub fn take_link_faults(&self) -> LinkFaults {
+        std::mem::take(&mut self.0.link_faults.lock())
     }
 
     /// Returns the size of the send queue of `peer`, by which a bulk sender can limit its rate.

@@ -33,6 +33,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Randomized, so that the peers of a restarted node do not dial it all at once.
 const REDIAL_DELAY_MS: Range<u64> = 100..250;
 const REDIAL_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(1);
+/// A second process with the same node ID redials, and so displaces a connection, within this time.
+const MAX_DISPLACEMENT_TIME: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
 const REJECTIONS_METRIC: &str = "nilhaven_transport_rejected_connections_total";
 const MAX_REJECTION_LOGS_PER_S: u32 = 10;
@@ -93,9 +95,15 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
             let routing = async {
                 let hello = read_client_hello(&shared, socket).await?;
                 let mut endpoint = &shared;
-                while endpoint.secondary_protocol.is_some()
-                    && !offers_protocol(endpoint, &hello.accepted)
-                {
+                while !offers_protocol(endpoint, &hello.accepted) {
+                    if offers_protocol_family(endpoint, &hello.accepted) {
+                        let peer = format!("a node at {}", address.ip());
+                        (shared.link_faults.lock()).record_wrong_protocol(peer, endpoint.protocol);
+                        break;
+                    }
+                    if endpoint.secondary_protocol.is_none() {
+                        break;
+                    }
                     endpoint = endpoint.secondary_endpoint.wait().await;
                 }
                 Ok((endpoint.clone(), hello))
@@ -149,8 +157,17 @@ async fn read_client_hello(
 fn offers_protocol(shared: &Shared, accepted: &Accepted) -> bool {
     let hello = accepted.client_hello();
     let mut protocols = hello.alpn().into_iter().flatten();
-    protocols
-        .any(|protocol| (shared.offered_protocols.iter()).any(|own| own.as_bytes() == protocol))
+    protocols.any(|protocol| protocol == shared.protocol.as_bytes())
+}
+
+/// Returns whether the client offers any version of the protocol, as a port scanner does not.
+fn offers_protocol_family(shared: &Shared, accepted: &Accepted) -> bool {
+    let family = shared
+        .protocol
+        .trim_end_matches(|character: char| character.is_ascii_digit());
+    let hello = accepted.client_hello();
+    let mut protocols = hello.alpn().into_iter().flatten();
+    protocols.any(|protocol| protocol.starts_with(family.as_bytes()))
 }
 
 async fn accept_session(
@@ -192,7 +209,7 @@ pub(crate) async fn dial_repeatedly(
         match result {
             Ok(session) => {
                 shared.dial_errors.lock().remove(&peer);
-                let sequence = session.sequence;
+                let (sequence, connected_at) = (session.sequence, Instant::now());
                 let mut running = std::pin::pin!(run_session(&shared, session));
                 tokio::select! {
                     biased;
@@ -202,8 +219,14 @@ pub(crate) async fn dial_repeatedly(
                         return running.await;
                     }
                 }
+                if connected_at.elapsed() < MAX_DISPLACEMENT_TIME {
+                    (shared.link_faults.lock()).record_short_connection(shared.local, peer);
+                }
             }
             Err(error) if error.is_rejection() => {
+                if let ConnectionError::WrongProtocol(protocol) = error {
+                    (shared.link_faults.lock()).record_wrong_protocol(peer, protocol);
+                }
                 delay = REDIAL_DELAY_AFTER_REJECTION;
                 if record_dial_error(&shared, peer, &error) {
                     tracing::warn!(%peer, %address, %error, "handshake failed; retrying");
@@ -282,13 +305,9 @@ async fn complete_handshake<T>(
 }
 
 /// rustls completes a handshake with a peer that sends no ALPN extension at all.
-fn check_protocol(
-    shared: &Shared,
-    tls: &rustls::CommonState,
-) -> Result<&'static str, ConnectionError> {
-    let mut protocols = shared.offered_protocols.iter().copied();
-    (protocols.find(|protocol| tls.alpn_protocol() == Some(protocol.as_bytes())))
-        .ok_or(ConnectionError::WrongProtocol(shared.protocol))
+fn check_protocol(shared: &Shared, tls: &rustls::CommonState) -> Result<(), ConnectionError> {
+    let is_negotiated = tls.alpn_protocol() == Some(shared.protocol.as_bytes());
+    (is_negotiated.then_some(())).ok_or(ConnectionError::WrongProtocol(shared.protocol))
 }
 
 fn get_peer_certificate(tls: &rustls::CommonState) -> Result<&CertificateDer<'static>, TrustError> {
@@ -347,7 +366,6 @@ async fn register_link(
         .map(|faults| faults.get_link_delays(peer));
     let link = Arc::new(Link::new(
         peer,
-        check_protocol(shared, tls)?,
         sequence,
         certificate,
         delay.unwrap_or_default(),
@@ -371,6 +389,9 @@ async fn register_link(
                 }
             }
         };
+        if predecessor.is_open() {
+            shared.link_faults.lock().record_displacement(peer);
+        }
         predecessor.close(ConnectionError::Replaced);
         predecessor.finished.wait().await;
     }

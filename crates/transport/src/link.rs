@@ -28,8 +28,6 @@ pub(crate) enum SendError {
 
 pub(crate) struct Link {
     pub(crate) peer: NodeId,
-    /// The negotiated ALPN name.
-    pub(crate) protocol: &'static str,
     /// Orders an endpoint's connections by when their sockets were opened.
     pub(crate) sequence: u64,
     pub(crate) certificate: CertificateDer<'static>,
@@ -55,7 +53,6 @@ impl Link {
     /// `waker` makes the poller attend to the connection.
     pub(crate) fn new(
         peer: NodeId,
-        protocol: &'static str,
         sequence: u64,
         certificate: CertificateDer<'static>,
         (outbound_delay, inbound_delay): (LinkDelay, LinkDelay),
@@ -63,7 +60,6 @@ impl Link {
     ) -> Self {
         Self {
             peer,
-            protocol,
             sequence,
             certificate,
             outbound_delay,

@@ -1,8 +1,11 @@
 //! `nilhaven status`.
 
+use nilhaven_config::MemberConfig;
+use nilhaven_manifest::NodeId;
+use nilhaven_protocol::message::WIRE_PROTOCOL;
 use serde_json::Value;
 
-use crate::harness::{TestCluster, build_command, run_failing, wait_until};
+use crate::harness::{DialingEndpoint, TestCluster, build_command, run_failing, wait_until};
 
 /// Returns whether the command succeeded, and its standard output.
 fn run_status(arguments: &[&str]) -> (bool, String) {
@@ -99,4 +102,51 @@ fn metrics_count_frames_and_socket_operations() {
             is_positive.then_some(()).ok_or(text)
         });
     }
+}
+
+#[test]
+fn status_names_another_wire_version_and_a_duplicate_node() {
+    let cluster = TestCluster::start();
+    let directory = cluster
+        .processes
+        .get_prepared()
+        .spec
+        .directory
+        .to_str()
+        .unwrap();
+    let load_config =
+        |name| MemberConfig::load(&cluster.file.find_node(name).unwrap().config).unwrap();
+    let dial_as = |name, protocol, target| {
+        let config = load_config(name);
+        let identity = config.load_identity().unwrap().tls;
+        DialingEndpoint::dial(&cluster, config.node_id(), identity, protocol, target)
+    };
+    let manifest = cluster.processes.get_prepared().manifest.manifest();
+    let aggregator = (
+        NodeId::Aggregator {
+            aggregator: 0,
+            committee: 0,
+        },
+        manifest.aggregators[0].addresses[0].clone(),
+    );
+    let sibling = load_config("m00-0");
+    let endpoints = [
+        dial_as(
+            "m00-1",
+            "nilhaven-store/4",
+            (sibling.node_id(), sibling.store.listen.to_string()),
+        ),
+        dial_as("m00-1", "nilhaven-query/4", aggregator.clone()),
+        dial_as("m05-0", WIRE_PROTOCOL, aggregator),
+    ];
+    for expected in [
+        "m00-0: wrong protocol version: a node at 127.",
+        "a0: wrong protocol version: a node at 127.",
+        "a0: two processes run as member-5-node-0",
+        "two processes probably run as member-5-node-0",
+    ] {
+        wait_for_text(&["--dir", directory], false, expected);
+    }
+    drop(endpoints);
+    wait_for_text(&["--dir", directory], true, "6/6 answering");
 }

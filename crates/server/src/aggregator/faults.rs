@@ -23,6 +23,8 @@ impl Node {
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             self.sample_disk();
+            let link_faults = self.driver.network.get_endpoint().take_link_faults();
+            (self.faults.lock()).add_link_samples(&[link_faults], read_monotonic());
             self.sample_peers_and_members();
         }
     }

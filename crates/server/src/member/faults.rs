@@ -161,6 +161,11 @@ impl Node {
                 detail,
                 now,
             );
+            let link_faults = [
+                self.store.take_link_faults(),
+                self.driver.network.get_endpoint().take_link_faults(),
+            ];
+            (self.faults.detector.lock()).add_link_samples(&link_faults, now);
             let faults = self.faults.list_faults();
             self.queries
                 .log

@@ -85,7 +85,7 @@ impl Links {
         };
         let (endpoint, poller) = {
             let _context = runtime.enter();
-            Endpoint::start_with_poller(config, &[])?
+            Endpoint::start_with_poller(config)?
         };
         let links = Self {
             local,

@@ -127,6 +127,12 @@ async fn new_connection_replaces_old_one() {
     server.send_text(MEMBER, "new");
     new_client.expect_event(Event::Connected(AGGREGATOR)).await;
     new_client.expect_text(AGGREGATOR, "new").await;
+    let detail = server.endpoint.take_link_faults().duplicate_node.unwrap();
+    assert!(
+        detail.contains(&format!("two processes run as {MEMBER}")),
+        "{detail}"
+    );
+    assert_eq!(server.endpoint.take_link_faults(), Default::default());
 }
 
 #[tokio::test]

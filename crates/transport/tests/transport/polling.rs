@@ -25,7 +25,7 @@ async fn connect_polled_member() -> (Endpoint, Poller, Faults, TestNode) {
     let mut config = authorities.build_config(MEMBER);
     let faults = Faults::new(MEMBER, LinkDelays::default());
     config.faults = Some(faults.clone());
-    let (endpoint, mut poller) = Endpoint::start_with_poller(config, &[]).unwrap();
+    let (endpoint, mut poller) = Endpoint::start_with_poller(config).unwrap();
     endpoint.set_dial_targets(vec![(AGGREGATOR, server.get_address().to_string())]);
     let events = timeout(TIMEOUT, receive_events(&mut poller)).await;
     assert_eq!(events, Ok(vec![Event::Connected(AGGREGATOR)]));

@@ -101,29 +101,3 @@ async fn secondary_endpoint_passes_a_third_protocol_on() {
     client.dial(&listener);
     third_server.expect_event(Event::Connected(MEMBER)).await;
 }
-
-#[tokio::test]
-async fn newer_protocol_is_used_only_if_both_sides_offer_it() {
-    const NEWER_PROTOCOL: &str = "secondary/2";
-    let authorities = Authorities::generate();
-    let offers: [&[&str]; 2] = [&[], &[NEWER_PROTOCOL]];
-    for (server_offer, client_offer) in [(0, 1), (1, 0), (1, 1)] {
-        let start_node = |local, offer: usize| {
-            let config = build_secondary_config(&authorities, local);
-            TestNode::start_with_newer_protocols(config, offers[offer])
-        };
-        let listener = start_primary_server(&authorities);
-        let mut server = start_node(AGGREGATOR, server_offer);
-        listener.endpoint.share_listener(&server.endpoint);
-        let mut client = start_node(MEMBER, client_offer);
-        client.dial(&listener);
-        client.expect_event(Event::Connected(AGGREGATOR)).await;
-        server.expect_event(Event::Connected(MEMBER)).await;
-        let expected = [SECONDARY_PROTOCOL, NEWER_PROTOCOL][server_offer.min(client_offer)];
-        assert_eq!(
-            client.endpoint.get_peer_protocol(AGGREGATOR),
-            Some(expected)
-        );
-        assert_eq!(server.endpoint.get_peer_protocol(MEMBER), Some(expected));
-    }
-}

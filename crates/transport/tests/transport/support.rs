@@ -83,14 +83,10 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn start(config: EndpointConfig) -> Self {
-        Self::start_with_newer_protocols(config, &[])
-    }
-
-    pub fn start_with_newer_protocols(config: EndpointConfig, protocols: &[&'static str]) -> Self {
         let (sender, events) = mpsc::unbounded_channel();
         let id = config.local;
         let handler = Arc::new(move |event| drop(sender.send(event)));
-        let endpoint = Endpoint::start_with_newer_protocols(config, protocols, handler).unwrap();
+        let endpoint = Endpoint::start(config, handler).unwrap();
         Self {
             id,
             endpoint,
