@@ -107,6 +107,7 @@ fn standby_frames_match_the_version_4_fixture() {
     let minimum = Minimum {
         min_responders: 3,
         cohort_size: 2,
+        approved_hash: Some([9; 32]),
         owner: OWNER,
         stamp: STAMP,
         version_sequence: Some(8),

@@ -47,7 +47,12 @@ pub(crate) struct Minimum {
     /// The k and the cohort size of the owner's manifest, which it has approved.
     pub min_responders: u16,
     pub cohort_size: u16,
+    /// The hash of the newest manifest version that the owner has approved. Release 0.5.0 signed none.
+    pub approved_hash: Option<[u8; 32]>,
 }
+
+/// The fields of a [`Minimum`] before `approved_hash`.
+pub(crate) type Version1Fields = (MemberId, Stamp, Option<u64>, u16, u16);
 
 impl Minimum {
     pub fn allows_version(&self, version: Stamp) -> bool {
@@ -72,7 +77,20 @@ impl Minimum {
     }
 
     fn compute_digest(&self, topology: &Topology) -> [u8; 32] {
-        hash_value("nilhaven v1 standby minimum", &(&topology.consortium, self))
+        if self.approved_hash.is_some() {
+            return hash_value("nilhaven v2 standby minimum", &(&topology.consortium, self));
+        }
+        let fields: Version1Fields = (
+            self.owner,
+            self.stamp,
+            self.version_sequence,
+            self.min_responders,
+            self.cohort_size,
+        );
+        hash_value(
+            "nilhaven v1 standby minimum",
+            &(&topology.consortium, fields),
+        )
     }
 }
 

@@ -44,6 +44,8 @@ pub struct Topology {
     pub(crate) majority: u32,
     pub(crate) min_responders: u16,
     pub(crate) cohort_size: u16,
+    /// The hash of the newest version that the local member has approved.
+    pub(crate) approved_hash: [u8; 32],
     pub(crate) owners: BTreeMap<MemberId, Assignment>,
 }
 
@@ -75,7 +77,16 @@ impl Topology {
             majority: manifest.threshold().into(),
             min_responders: manifest.min_responders,
             cohort_size: manifest.cohort_size,
+            approved_hash: manifest.hash(),
             owners,
+        }
+    }
+
+    /// Sets the manifest hash that the local member's minimums name, if it is not that of this version.
+    pub fn with_approved_hash(self, approved_hash: [u8; 32]) -> Self {
+        Self {
+            approved_hash,
+            ..self
         }
     }
 

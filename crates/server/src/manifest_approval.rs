@@ -7,12 +7,21 @@ use nilhaven_config::{Approvals, ConfigError};
 use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NamedHolders, SignedManifest};
 use nilhaven_protocol::consortium::Versions;
 
+/// The manifest under which a member publishes its tables.
+#[derive(Clone)]
+pub struct PublishingManifest {
+    pub manifest: Manifest,
+    /// The hash of the newest version that the member has approved.
+    pub approved_hash: [u8; 32],
+}
+
 /// Returns the newest manifest. While that is not approved, `member` has no holders in the result,
 /// so it publishes nothing and withdraws its coverage. The withdrawal states the approved cohort size.
 pub(crate) fn get_publishing_manifest(
     versions: &Versions<MemberSecrets>,
     member: MemberId,
-) -> Manifest {
+) -> PublishingManifest {
+    let mut approved_hash = versions.get_newest().hash;
     let mut manifest = versions.get_newest().manifest.clone();
     if let Some(index) = manifest
         .member_index(member)
@@ -25,9 +34,13 @@ pub(crate) fn get_publishing_manifest(
             .next_back();
         if let Some(approved) = approved {
             manifest.cohort_size = approved.consortium.manifest.cohort_size;
+            approved_hash = approved.consortium.hash;
         }
     }
-    manifest
+    PublishingManifest {
+        manifest,
+        approved_hash,
+    }
 }
 
 pub(crate) struct ApprovalState {

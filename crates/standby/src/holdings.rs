@@ -37,6 +37,8 @@ pub struct CoverPlan {
     pub owners: BTreeMap<MemberId, OwnerCover>,
     /// The approved cohort size of each member that has signed a minimum, covered or not.
     pub cohort_sizes: BTreeMap<MemberId, u16>,
+    /// The hash of the newest manifest version that each member has approved, by its minimum.
+    pub approved_hashes: BTreeMap<MemberId, [u8; 32]>,
     /// Whether reads of the minimums do not complete, so that every cover has expired or soon will.
     pub lacks_minimums: bool,
 }

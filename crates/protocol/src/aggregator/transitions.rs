@@ -57,8 +57,10 @@ impl Restrictions {
 /// What a coordinator knows of one member's approvals.
 #[derive(Default)]
 struct MemberRecord {
-    /// The versions that a node had as its newest when it announced that it was ready.
+    /// The versions that a node had as its newest when it announced that it was ready, or that a minimum has named.
     ready_versions: BTreeSet<u32>,
+    /// The last entry of [`CoverPlan::approved_hashes`] that was added to `ready_versions`.
+    approved_hash: Option<[u8; 32]>,
     /// See [`CoverPlan::cohort_sizes`].
     cohort_size: Option<u16>,
     /// The k in the member's minimum, while it has a cover.
@@ -85,8 +87,8 @@ impl MemberRecord {
             self.cohort_size == Some(chain[index].cohort_size)
                 && (self.min_responders).is_none_or(|k| k == chain[index].min_responders)
         });
-        // A minimum names no version, so each one with its settings may be the last approved one,
-        // unless a ping shows a later one of them.
+        // A minimum of release 0.5.0 names no version, so each one with its settings may be the last
+        // approved one, unless a ping shows a later one of them.
         let last_ready_index = signed_indices.clone().rfind(|&index| was_ready(index));
         let observed = Restrictions::from_approvals(member, chain, was_ready);
         // A version that reverts a change which the member has not approved must restrict nothing.
@@ -163,6 +165,17 @@ impl Transitions {
         cover_plan: &CoverPlan,
     ) -> Restrictions {
         let record = self.members.entry(member).or_default();
+        if let Some(&hash) = cover_plan.approved_hashes.get(&member)
+            && record.approved_hash != Some(hash)
+            && let Some(approved) =
+                (1..=self.versions.get_newest().manifest.version).rfind(|&number| {
+                    (self.versions.get(number)).is_some_and(|known| known.consortium.hash == hash)
+                })
+        {
+            record.approved_hash = Some(hash);
+            record.ready_versions.insert(approved);
+            record.cache.clear();
+        }
         let settings = (
             (cover_plan.owners.get(&member)).map(|cover| cover.min_responders),
             cover_plan.cohort_sizes.get(&member).copied(),
@@ -288,7 +301,7 @@ mod tests {
                 ready_versions: ready_indices.map(|index| chain[index].version).collect(),
                 cohort_size: Some(signed.cohort_size),
                 min_responders: Some(signed.min_responders),
-                cache: BTreeMap::new(),
+                ..MemberRecord::default()
             };
             let restrictions = record.derive_restrictions(MEMBER, chain);
             let settings = Vec::from_iter(chain.iter().map(|version| {
@@ -339,7 +352,7 @@ mod tests {
             ready_versions: ready_versions.iter().copied().collect(),
             cohort_size: Some(2),
             min_responders: Some(3),
-            cache: BTreeMap::new(),
+            ..MemberRecord::default()
         };
         record.derive_restrictions(MEMBER, &Vec::from_iter(&chain))
     }
@@ -369,25 +382,5 @@ mod tests {
     fn a_restored_k_suspends_the_cover_until_it_is_approved() {
         assert!(derive_after_changes(&RAISE_AND_RESTORE_K, &[1]).is_cover_suspended);
         assert!(!derive_after_changes(&RAISE_AND_RESTORE_K, &[3]).is_cover_suspended);
-    }
-
-    /// The member has stopped under version 3, before the aggregator was upgraded or added.
-    #[test]
-    #[should_panic(expected = "a member that has approved version 3 is not covered")]
-    fn known_issue_an_aggregator_without_pings_suspends_the_cover_under_a_restored_k() {
-        assert!(
-            !derive_after_changes(&RAISE_AND_RESTORE_K, &[]).is_cover_suspended,
-            "a member that has approved version 3 is not covered"
-        );
-    }
-
-    /// The member has approved version 2 and stopped, both while the aggregator was down.
-    #[test]
-    #[should_panic(expected = "a member that has not approved version 3 is covered")]
-    fn known_issue_an_aggregator_that_missed_an_approved_regrouping_covers_under_its_revert() {
-        assert!(
-            derive_after_changes(&[swap_mates, swap_mates], &[1]).is_cover_suspended,
-            "a member that has not approved version 3 is covered"
-        );
     }
 }

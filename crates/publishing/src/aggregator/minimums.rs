@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use nilhaven_manifest::MemberId;
 
-use crate::message::{MemberNodeId, encode_value};
+use super::minimum_format::encode_minimums;
+use crate::message::MemberNodeId;
 use crate::minimum::{Minimum, SignedMinimum, Stamp};
 use crate::timing::{Micros, SYNC_INTERVAL};
 use crate::topology::Topology;
@@ -73,7 +74,7 @@ impl MinimumTable {
         self.get_sync_time().filter(|&time| now >= time)?;
         self.earliest_sync_at = now + SYNC_INTERVAL;
         self.running_sync = Some(std::mem::take(&mut self.next_sync));
-        Some(encode_value(&self.entries.values().collect::<Vec<_>>()))
+        Some(encode_minimums(&self.entries.values().collect::<Vec<_>>()))
     }
 
     pub fn finish_sync(&mut self) -> SyncWaiters {

@@ -5,6 +5,7 @@ mod assessments;
 mod choice;
 mod epochs;
 mod inventories;
+mod minimum_format;
 mod minimums;
 mod outdated_versions;
 mod reads;
@@ -99,7 +100,7 @@ impl StandbyAggregator {
 
     /// Loads a result of [`Self::poll_sync`] from the disk, before any other call. It may be old.
     pub fn load_minimums(&mut self, contents: &[u8]) -> Result<(), FrameError> {
-        for signed in decode_value::<Vec<SignedMinimum>>(contents)? {
+        for signed in minimum_format::decode_minimums(contents)? {
             self.minimums.insert_minimum(signed);
         }
         self.minimums.apply_topology(&self.topology);
@@ -487,6 +488,9 @@ impl StandbyAggregator {
                 .collect(),
             cohort_sizes: (self.minimums.list_minimums())
                 .map(|minimum| (minimum.owner, minimum.cohort_size))
+                .collect(),
+            approved_hashes: (self.minimums.list_minimums())
+                .filter_map(|minimum| Some((minimum.owner, minimum.approved_hash?)))
                 .collect(),
             lacks_minimums: !self.reads.has_lasting_result(),
         })

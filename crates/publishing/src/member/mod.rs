@@ -144,6 +144,8 @@ impl StandbyMember {
         self.schedule_disk_comparison();
         if self.context.get_assignment().digest != previous_digest {
             self.update_publisher(now, Publisher::handle_new_holders);
+        } else {
+            self.update_publisher(now, |_, _| {});
         }
     }
 

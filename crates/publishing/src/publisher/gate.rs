@@ -147,6 +147,7 @@ impl WriteGate {
             version_sequence: version.map(|version| version.sequence),
             min_responders: context.topology.min_responders,
             cohort_size: context.topology.cohort_size,
+            approved_hash: Some(context.topology.approved_hash),
         };
         self.latest = Some(LatestMinimum {
             signed: minimum.sign_with(&*context.authenticator, &context.topology),
@@ -202,6 +203,11 @@ impl WriteGate {
         let is_witness_due = signed_index < self.write_index.min(self.witness.index);
         if self.is_withdrawn && is_witness_due && self.get_retry_time().is_none() {
             self.sign_minimum(None, session, context);
+        }
+        if let Some(latest) = &self.latest
+            && latest.signed.minimum.approved_hash != Some(context.topology.approved_hash)
+        {
+            self.sign_minimum(latest.version, session, context);
         }
         if self.get_retry_time().is_some_and(|time| now >= time) {
             self.send_minimum(context, now);

@@ -41,7 +41,7 @@ impl ManifestUpdate {
 
     fn apply_to(&self, links: &mut Links) -> Arc<Topology> {
         links.authenticator.set_past_trust(self.past_trust.clone());
-        links.apply_manifest(&self.manifest)
+        Arc::new(links.apply_manifest(&self.manifest))
     }
 }
 

@@ -13,6 +13,7 @@ use nilhaven_transport::signatures::NodeSigner;
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Poller, Trust};
 
 use super::authenticator::CertificateAuthenticator;
+use crate::manifest_approval::PublishingManifest;
 use crate::network::{list_aggregator_addresses, may_connect};
 
 /// A relay handles hundreds of frames a second, and a wake-up costs more than a frame.
@@ -119,7 +120,7 @@ impl Links {
     }
 
     /// Trusts the organizations of `manifest`, dials its aggregators, and returns its topology.
-    pub fn apply_manifest(&mut self, manifest: &Manifest) -> Arc<Topology> {
+    pub fn apply_manifest(&mut self, manifest: &Manifest) -> Topology {
         let (local, trust) = (self.local, Trust::from_manifest(manifest));
         self.authenticator.set_trust(trust.clone());
         (self.endpoint).set_trust(trust.with_role_filter(move |peer| may_connect(local, peer)));
@@ -127,7 +128,13 @@ impl Links {
         targets.retain(|&(peer, _)| should_dial(local, peer));
         targets.extend_from_slice(&self.sibling_targets);
         self.endpoint.set_dial_targets(targets);
-        Arc::new(Topology::new(manifest))
+        Topology::new(manifest)
+    }
+
+    /// Like [`Self::apply_manifest`], for a member node.
+    pub fn apply_publishing_manifest(&mut self, publishing: &PublishingManifest) -> Arc<Topology> {
+        let topology = self.apply_manifest(&publishing.manifest);
+        Arc::new(topology.with_approved_hash(publishing.approved_hash))
     }
 
     pub fn send_frame(&self, transmit: Transmit) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use nilhaven_config::{MemberConfig, TlsIdentity};
 use nilhaven_crypto::envelope::EncryptionSecretKey;
-use nilhaven_manifest::{Manifest, MemberId, NodeId};
+use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_publishing::timing::STATUS_TIMEOUT;
 use nilhaven_publishing::{LogPosition, Sizing, StandbyMember, Uncovered, Witness};
 use nilhaven_standby::Holdings;
@@ -20,6 +20,7 @@ use super::memory::MemoryMonitor;
 use super::payload_files::PayloadFiles;
 use super::store_tasks::{StoreTasks, convert_position};
 use crate::clock::{convert_to_instant, read_monotonic};
+use crate::manifest_approval::PublishingManifest;
 
 /// The longest that a withdrawn member's shutdown waits for a version. Docker kills after 10 s.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(8);
@@ -42,7 +43,7 @@ pub struct MemberStandby {
     /// The other members' versions that this node can answer from.
     pub holdings: watch::Receiver<Holdings>,
     coverage: watch::Receiver<MemberState>,
-    manifest: watch::Sender<Manifest>,
+    manifest: watch::Sender<PublishingManifest>,
     commands: mpsc::UnboundedSender<Command>,
 }
 
@@ -54,7 +55,7 @@ impl MemberStandby {
         identity: TlsIdentity,
         encryption_key: EncryptionSecretKey,
         faults: Option<Faults>,
-        manifest: &Manifest,
+        manifest: &PublishingManifest,
         store: Store,
         is_removed: impl Fn() -> bool + Send + 'static,
     ) -> anyhow::Result<Self> {
@@ -107,7 +108,7 @@ impl MemberStandby {
                     member,
                     encryption_key,
                     links.authenticator.clone(),
-                    links.apply_manifest(&manifests.borrow()),
+                    links.apply_publishing_manifest(&manifests.borrow()),
                     Sizing::default(),
                     rand::random(),
                 );
@@ -138,7 +139,7 @@ impl MemberStandby {
     }
 
     /// Switches to the newest `manifest` that names this member.
-    pub fn apply_manifest(&self, manifest: &Manifest) {
+    pub fn apply_manifest(&self, manifest: &PublishingManifest) {
         self.manifest.send_replace(manifest.clone());
     }
 
@@ -191,7 +192,7 @@ struct Driver {
 impl Driver {
     async fn run_loop(
         mut self,
-        mut manifests: watch::Receiver<Manifest>,
+        mut manifests: watch::Receiver<PublishingManifest>,
         mut commands: mpsc::UnboundedReceiver<Command>,
     ) {
         self.files.start_loading(&mut self.state);
@@ -208,7 +209,7 @@ impl Driver {
                     self.state.handle_store_reply(reply, read_monotonic());
                 }
                 Ok(()) = manifests.changed() => {
-                    let topology = self.links.apply_manifest(&manifests.borrow());
+                    let topology = self.links.apply_publishing_manifest(&manifests.borrow());
                     self.state.set_topology(topology, read_monotonic());
                 }
                 () = tokio::time::sleep_until(next_timeout) => {

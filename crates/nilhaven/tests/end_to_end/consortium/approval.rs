@@ -101,7 +101,7 @@ fn absent_member_is_covered_under_a_stricter_manifest_but_not_under_a_weaker_one
 }
 
 #[test]
-fn restarted_aggregators_remember_the_approval_of_an_absent_member() {
+fn aggregators_without_pings_know_the_approval_of_an_absent_member() {
     let cluster = TestCluster::start();
     let (operators, nodes) = (Operators::for_cluster(&cluster), list_nodes(&cluster));
     report_at_every_member(&cluster);
@@ -112,7 +112,7 @@ fn restarted_aggregators_remember_the_approval_of_an_absent_member() {
                 && body["identifiers"][0]["flagged_by"] == 6
         });
     };
-    // Two versions get the same settings, so m05's minimum does not show which it has approved.
+    // Two versions get the same settings, so only the hash in m05's minimum shows which it has approved.
     for (cohort_size, k) in [(1, 5), (2, 6), (1, 5)] {
         let changes = format!("--cohort-size {cohort_size} --min-responders {k}");
         let hash = operators.sign_version(&changes, &[]);
@@ -125,6 +125,8 @@ fn restarted_aggregators_remember_the_approval_of_an_absent_member() {
     wait_for_complete_sum(5, 5);
     for name in nodes.iter().filter(|name| name.starts_with('a')) {
         cluster.processes.kill_node(name).unwrap();
+        let data_directory = &cluster.file.find_node(name).unwrap().data_dir;
+        std::fs::remove_file(data_directory.join("member-approvals.json")).unwrap();
         cluster.restart_nodes(&[name]);
     }
     wait_for_complete_sum(5, 5);

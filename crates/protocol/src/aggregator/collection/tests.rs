@@ -47,6 +47,8 @@ struct Scenario {
     approved: Option<(u16, u16)>,
     /// The cohort size in each minimum.
     cohort_sizes: Vec<(u16, u16)>,
+    /// The version that the minimum of member 0 names.
+    approved_version: Option<u32>,
     peer_version: u32,
     shortfall_version: Option<u32>,
 }
@@ -61,6 +63,7 @@ impl Scenario {
             has_scores: true,
             approved: None,
             cohort_sizes: Vec::new(),
+            approved_version: None,
             peer_version: version,
             shortfall_version: None,
         }
@@ -120,6 +123,8 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
         cohort_size: approved.1,
     });
     let mut responders = Responders::new(MEMBER_COUNT.into());
+    let approved_hash = (scenario.approved_version)
+        .map(|number| (MemberId(0), versions.get(number).unwrap().consortium.hash));
     let mut transitions = Transitions::new(versions);
     transitions.observe_peer_version(scenario.peer_version, 0);
     for &(member, manifest_version) in &scenario.linked {
@@ -189,6 +194,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             cohort_sizes: (scenario.cohort_sizes.iter())
                 .map(|&(member, size)| (MemberId(member), size))
                 .collect(),
+            approved_hashes: approved_hash.into_iter().collect(),
             lacks_minimums: false,
         },
         is_cover_pending: false,
@@ -242,6 +248,35 @@ fn a_regrouping_suspends_the_cover_of_an_owner_that_has_not_approved_it() {
     };
     assert!(asks_holders(|manifest| manifest.cohort_size = 3));
     assert!(!asks_holders(|manifest| manifest.cohorts.swap(1, 2)));
+}
+
+/// Returns whether a coordinator without any ping of member 0 covers it under version 3.
+fn is_covered_after_changes(changes: [fn(&mut Manifest); 2], approved_version: u32) -> bool {
+    let mut scenario = Scenario::new(1..MEMBER_COUNT, None);
+    scenario.changes = changes.into();
+    scenario.linked.iter_mut().for_each(|link| link.1 = 3);
+    scenario.batch_version = 3;
+    scenario.approved = Some((MIN_RESPONDERS, COHORT_SIZE));
+    scenario.cohort_sizes = vec![(0, COHORT_SIZE)];
+    scenario.approved_version = Some(approved_version);
+    scenario.asks_holders()
+}
+
+#[test]
+fn a_minimum_shows_the_approval_of_a_restored_k() {
+    let changes: [fn(&mut Manifest); 2] = [
+        |manifest| manifest.min_responders += 1,
+        |manifest| manifest.min_responders -= 1,
+    ];
+    assert!(is_covered_after_changes(changes, 3));
+    assert!(!is_covered_after_changes(changes, 1));
+}
+
+#[test]
+fn a_minimum_shows_that_the_revert_of_a_regrouping_needs_an_approval() {
+    let regroup: fn(&mut Manifest) = |manifest| manifest.cohorts.swap(1, 2);
+    let is_covered = [1, 2, 3].map(|version| is_covered_after_changes([regroup; 2], version));
+    assert_eq!(is_covered, [true, false, true]);
 }
 
 /// Checks the cover of member 0, whose minimum has the `approved` values that `lower_setting` sets.
