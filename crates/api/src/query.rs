@@ -155,6 +155,13 @@ pub struct IdentifierResult {
     pub score_sum: u32,
     /// Number of counted members with a level above 0.
     pub flagged_by: u32,
+    /// Whether a member has falsified the sums. They are then 0, and the verdict is `suspicious`.
+    #[serde(
+        rename = "tampered",
+        default,
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub is_tampered: bool,
 }
 
 impl std::fmt::Debug for IdentifierResult {

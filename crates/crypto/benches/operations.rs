@@ -4,10 +4,12 @@ mod timing;
 
 use std::hint::black_box;
 
+use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_crypto::oprf::{BlindPool, Client, CombinedKey, Element, Verification};
 use nilhaven_crypto::sealing::{SealedToken, SealingKey};
 use nilhaven_crypto::sharing::{
-    FieldElement, MaskHalf, MemberSeeds, Nonce, add_mask_shares, derive_zero_share, reconstruct,
+    Contribution, FieldElement, FlagKeys, MemberSeeds, Nonce, add_contribution_mask_shares,
+    derive_zero_share, reconstruct,
 };
 use nilhaven_crypto::{Label, dkg, get_backend_name};
 use rand::RngExt;
@@ -76,16 +78,17 @@ fn time_sharing() {
         .collect();
     let sealing_key = SealingKey::generate(rng);
     let (digest, nonce): ([u8; 32], _) = (rng.random(), Nonce::generate(rng));
+    let flag_keys = FlagKeys::derive(&EncryptionSecretKey::generate(rng), &digest);
     for count in [5, 20, 50, 200] {
         let labels: Vec<Label> = (0..count).map(|_| Label(rng.random())).collect();
         let sealed_tokens: Vec<SealedToken> =
             (0..count).map(|_| SealedToken(rng.random())).collect();
-        let mut values = vec![FieldElement::default(); count];
+        let mut values = vec![Contribution::default(); count];
         print_timing(
             &format!("add masks (one member): {count} labels"),
             1,
             || {
-                member_seeds[0].add_masks(&digest, nonce, &labels, black_box(&mut values));
+                member_seeds[0].mask_contributions(&digest, nonce, &labels, black_box(&mut values));
             },
         );
         print_timing(
@@ -95,20 +98,21 @@ fn time_sharing() {
                 let responses = aggregator_seeds.iter();
                 let responses =
                     Vec::from_iter(responses.map(|seeds| seeds.bind_to_response(&digest, nonce)));
-                add_mask_shares(&responses, &labels, MaskHalf::First, black_box(&mut values));
+                add_contribution_mask_shares(&responses, &labels, black_box(&mut values));
             },
         );
         let tokens = sealing_key.unseal_all(&labels, &sealed_tokens);
         print_timing(&format!("encode values: {count} labels"), 1, || {
             let keys = sealing_key.derive_sum_keys(&labels, black_box(&tokens));
-            for (value, key) in values.iter_mut().zip(keys) {
-                *value = key.encode_value(*value);
+            let flags = flag_keys.derive_flags(&digest, count);
+            for ((value, key), flag) in values.iter_mut().zip(keys).zip(flags) {
+                *value = key.encode_contribution(value.tally, flag);
             }
         });
         print_timing(&format!("decode sums: {count} labels"), 1, || {
             let keys = sealing_key.derive_sum_keys(&labels, black_box(&tokens));
             for (value, key) in values.iter_mut().zip(keys) {
-                *value = key.decode_sum(*value, 40);
+                value.tally = key.decode_sum(*value, 40);
             }
         });
         print_timing(&format!("unseal: {count} labels"), 1, || {

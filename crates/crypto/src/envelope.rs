@@ -56,6 +56,12 @@ impl EncryptionSecretKey {
         EncryptionPublicKey(PublicBytes(key.to_bytes().into()))
     }
 
+    /// Derives an independent secret for `context` and `input`.
+    pub(crate) fn derive_subkey(&self, context: &str, input: &[u8; 32]) -> SecretBytes<32> {
+        let mut hasher = blake3::Hasher::new_derive_key(context);
+        SecretBytes(hasher.update(&self.0.0).update(input).finalize().into())
+    }
+
     fn to_hpke_key(&self) -> HpkeSecretKey {
         HpkeSecretKey::from_bytes(&self.0.0).expect("any 32 bytes are an X25519 secret key")
     }

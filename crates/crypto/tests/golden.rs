@@ -122,5 +122,10 @@ fn sum_key_is_unchanged() {
     let sealing_key = load_fixture().keys.sealing_key;
     let key = sealing_key.derive_sum_keys(&LABELS[..1], &[Token([0x55; 16])])[0];
     assert_eq!(key.get_factor().value(), 1_923_581_283);
-    assert_eq!(key.encode_value(FieldElement::ZERO).value(), 725_239_339);
+    assert_eq!(
+        key.encode_contribution(FieldElement::ZERO, FieldElement::ZERO)
+            .tally
+            .value(),
+        725_239_339
+    );
 }

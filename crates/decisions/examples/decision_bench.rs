@@ -12,7 +12,7 @@ use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_manifest::MemberId;
 use nilhaven_protocol::decision_store::{DecisionStore, Marks};
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
-use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal, Scoring};
+use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal, Scoring, SumFormat};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rustix::fs::{Advice, fadvise};
@@ -65,7 +65,7 @@ impl Arguments {
         };
         let scoring = Scoring {
             covers: Vec::new(),
-            is_version_1: false,
+            format: SumFormat::TalliesOnly,
             digest: [1; 32],
             answered: (0..RESPONDER_COUNT).collect(),
             nonces: vec![Nonce([2; 8]); RESPONDER_COUNT],

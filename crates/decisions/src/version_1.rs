@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use nilhaven_crypto::sharing::Nonce;
 use nilhaven_protocol::member_set::MemberSet;
-use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal, Scoring};
+use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal, Scoring, SumFormat};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -22,7 +22,7 @@ impl From<ProposalV1> for Proposal {
             answered,
             nonces,
             covers: Vec::new(),
-            is_version_1: true,
+            format: SumFormat::Version1,
         });
         Self {
             ballot: proposal.ballot,

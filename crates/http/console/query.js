@@ -31,6 +31,7 @@ function createResultRow(entry, normalized, typed, isComplete) {
   const identifier = createIdentifierText(normalized ?? typed);
   if (entry.error) return [identifier, createBadge("neutral", "not checked"), "–", "–"];
   const badge = createVerdictBadge(entry.verdict, isComplete);
+  if (entry.tampered) return [identifier, badge, "falsified by a member", "–"];
   return [identifier, badge, formatCount(entry.flagged_by, "member"), entry.score_sum];
 }
 

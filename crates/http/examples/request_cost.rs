@@ -79,6 +79,7 @@ impl MemberBackend for FixedBackend {
             verdict: Verdict::Clear,
             score_sum: 0,
             flagged_by: 0,
+            is_tampered: false,
         };
         let identifiers = vec![clear; query.identifiers.len()];
         Ok(QueryOutcome::Verdict {

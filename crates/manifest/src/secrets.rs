@@ -8,7 +8,7 @@ use nilhaven_crypto::{
     Label, Token,
     envelope::{EncryptionPublicKey, EncryptionSecretKey, Envelope, decrypt, encrypt_to},
     sealing::SealingKey,
-    sharing::{AggregatorSeeds, MemberSeeds, SumKey},
+    sharing::{AggregatorSeeds, FlagKeys, MemberSeeds, SumKey},
     signing::{Signature, SigningKey},
 };
 use rand::CryptoRng;
@@ -59,6 +59,8 @@ pub struct MemberSecrets {
     pub sealing_key: SealingKey,
     /// Masks the member's scores. They differ in each version, even if the sealed seeds do not.
     pub seeds: MemberSeeds,
+    /// Determine the member's flags.
+    pub flag_keys: FlagKeys,
 }
 
 /// What an aggregator node needs from one manifest version.
@@ -207,7 +209,11 @@ impl Manifest {
             .and_then(|ciphertext| decrypt_secret(secret_key, &context, ciphertext))
             .filter(|key| commit_to_key(key) == sealed.commitment)
             .ok_or_else(|| issuer.create_unreadable_error(SEALING_KEY))?;
-        Ok(MemberSecrets { sealing_key, seeds })
+        Ok(MemberSecrets {
+            sealing_key,
+            seeds,
+            flag_keys: FlagKeys::derive(secret_key, &self.hash()),
+        })
     }
 
     /// Decrypts the subset of every member's seeds that `aggregator` holds. The manifest must have

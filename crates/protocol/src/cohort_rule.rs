@@ -7,7 +7,7 @@
 //! Coordinators apply the rule to masked values and acceptors to mask shares, so the masks cancel
 //! only for a set that obeys it. `journal/cohorts.md` compares other rules.
 
-use nilhaven_crypto::sharing::FieldElement;
+use std::ops::AddAssign;
 
 use crate::consortium::Consortium;
 use crate::member_set::MemberSet;
@@ -119,12 +119,12 @@ impl<'a> WholeCohorts<'a> {
     }
 
     /// Adds each of `values` to the one of `sums` whose set has the present member `member_index`.
-    pub fn add_member(
+    pub fn add_member<T: AddAssign>(
         &self,
         member_index: usize,
-        values: impl Iterator<Item = FieldElement>,
+        values: impl Iterator<Item = T>,
         sets: &[ResponderSet],
-        sums: &mut [FieldElement],
+        sums: &mut [T],
     ) {
         if self.are_all_whole() {
             return sums

@@ -1,6 +1,7 @@
 //! Packs a level and its flag into one field element, so that one sum adds both.
 
-use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_crypto::sharing::{Contribution, FieldElement, SumKey};
+use nilhaven_manifest::{Manifest, Verdict};
 pub use nilhaven_standby::encode_level;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,38 @@ pub struct Tally {
     pub flagged_by: u32,
 }
 
+/// Returns a live member's contribution, without branching on `level`. It has `flag` unless `level` is 0.
+#[inline]
+pub fn encode_contribution(level: u8, flag: FieldElement, sum_key: SumKey) -> Contribution {
+    sum_key.encode_contribution(
+        encode_level(level),
+        flag * FieldElement::new(level.min(1).into()),
+    )
+}
+
+/// Decodes and classifies the opened `sum` over `live_count` live members. Returns `None` if it is impossible.
+///
+/// A member can cancel the others' tally, but not their flags, which it cannot compute.
+pub fn decide_verdict(
+    sum: Contribution,
+    sum_key: SumKey,
+    live_count: u16,
+    manifest: &Manifest,
+) -> Option<(Tally, Verdict)> {
+    let tally = Tally::decode(sum_key.decode_sum(sum, live_count), manifest.members.len())?;
+    let verdict = match manifest.policy.classify(tally.score_sum, tally.flagged_by) {
+        Verdict::Clear if sum.flag != FieldElement::ZERO => Verdict::Suspicious,
+        verdict => verdict,
+    };
+    Some((tally, verdict))
+}
+
 impl Tally {
+    /// Returns whether [`decide_verdict`] gave `verdict` because the flags contradict this tally.
+    pub fn is_tampered(self, verdict: Verdict) -> bool {
+        self.flagged_by == 0 && verdict != Verdict::Clear
+    }
+
     /// Unpacks `sum`, or returns `None` if `member_count` valid contributions cannot add up to it.
     pub fn decode(sum: FieldElement, member_count: usize) -> Option<Self> {
         let score_sum = sum.value() & ((1 << SCORE_BITS) - 1);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_crypto::sharing::{Contribution, FieldElement, Nonce};
 use serde::{Deserialize, Serialize};
 
 use crate::member_set::MemberSet;
@@ -32,10 +32,34 @@ pub struct Scoring {
     pub nonces: Vec<Nonce>,
     /// The covered members, in ascending order. None of them is in `answered`.
     pub covers: Vec<Cover>,
-    /// Whether the value was first stored in a version 1 segment. Its sums then hold a second masked
-    /// value of each member that answered and does not count.
-    pub is_version_1: bool,
+    /// What the entries' sums consist of.
+    pub format: SumFormat,
 }
+
+/// The meaning of [`Entry::masked_sums`]. Coordinators create only [`Self::WithFlags`]; the others open stored values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SumFormat {
+    /// From a version 2 segment: one tally for each identifier.
+    TalliesOnly,
+    /// From a version 1 segment: each tally also holds a second masked value of each member that answered and
+    /// does not count.
+    Version1,
+    /// The two elements of a [`Contribution`] for each identifier.
+    WithFlags,
+}
+
+impl SumFormat {
+    /// Returns the number of field elements for each identifier.
+    pub fn count_elements(self) -> usize {
+        match self {
+            Self::TalliesOnly | Self::Version1 => 1,
+            Self::WithFlags => 2,
+        }
+    }
+}
+
+/// The masked sums of one query, in a [`SumFormat`].
+pub type MaskedSums = smallvec::SmallVec<[FieldElement; 6]>;
 
 /// An absent member whose holders answered for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,8 +97,20 @@ pub struct Entry {
     pub key: QueryKey,
     /// The fingerprint of the request that the value answers.
     pub fingerprint: Fingerprint,
-    /// One masked sum for each identifier; empty in a refusal.
-    pub masked_sums: PerIdentifier<FieldElement>,
+    /// Empty in a refusal.
+    pub masked_sums: MaskedSums,
+}
+
+impl Entry {
+    /// Returns the masked sum of each identifier. If `format` has no flags, they are 0.
+    pub fn list_sums(&self, format: SumFormat) -> PerIdentifier<Contribution> {
+        let sums = self.masked_sums.chunks_exact(format.count_elements());
+        sums.map(|elements| Contribution {
+            tally: elements[0],
+            flag: elements.get(1).copied().unwrap_or_default(),
+        })
+        .collect()
+    }
 }
 
 /// Values for several registers, under one ballot.

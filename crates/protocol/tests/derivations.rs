@@ -44,6 +44,7 @@ fn derived_values_are_pinned() {
     let fingerprint = compute_fingerprint(7, 1, &[b"ab", b"c"]);
     let labels = key.derive_labels(&fingerprint, 3, 2);
     let batch = Batch {
+        flag_key_versions: vec![(MemberId(4), 2)],
         batch_id: 9,
         manifest_version: 3,
         unix_ms: UNIX_MS,
@@ -73,7 +74,7 @@ fn derived_values_are_pinned() {
         "636cddca66e0d27363019b86bc827dc9",
         "f03d35c831e7dedd92e1dee8db7884f4",
         "bbac1977ef9b2e42724cabdf47b8bac2",
-        "25b822accacc20cfcf799226570d9026f40dd7e66d5c189fe1af0c4179bdbc8b",
+        "42d4b5d77e8222121172674bbd1190fd8345cb84f2ec0344faac7784477f5e3c",
         "3f002630082e46b9",
         "2131202230010121",
     ];

@@ -10,7 +10,9 @@ use nilhaven_protocol::message::{
     QueryShares, RecoveryRequest,
 };
 use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId, QueryKey};
-use nilhaven_protocol::value::{Accepted, Ballot, Basis, Cover, Entry, Proposal, Scoring};
+use nilhaven_protocol::value::{
+    Accepted, Ballot, Basis, Cover, Entry, Proposal, Scoring, SumFormat,
+};
 use nilhaven_transport::MAX_FRAME_BYTES;
 
 const MEMBER: NodeId = NodeId::Member {
@@ -45,7 +47,8 @@ fn create_shares(share_count: usize) -> AggregatorMessage {
         fingerprint: Fingerprint([2; 16]),
         manifest_version: u32::MAX,
         counts: None,
-        shares: vec![FieldElement::ONE; share_count].into(),
+        shares: vec![Default::default(); share_count].into(),
+        has_flags: true,
     };
     AggregatorMessage::Shares(shares)
 }
@@ -145,7 +148,7 @@ fn the_largest_promise_fits_a_frame() {
         answered: [MAX_MEMBERS - 1].into_iter().collect(),
         nonces: vec![Nonce::default()],
         covers: vec![cover; MAX_MEMBERS],
-        is_version_1: false,
+        format: SumFormat::WithFlags,
     };
     let accepted = Accepted {
         ballot: Ballot::default(),
@@ -156,7 +159,7 @@ fn the_largest_promise_fits_a_frame() {
         entry: Entry {
             key: QueryKey::create_first_in_bucket(0),
             fingerprint: Fingerprint([2; 16]),
-            masked_sums: vec![FieldElement::ONE; MAX_IDENTIFIERS].into(),
+            masked_sums: vec![FieldElement::ONE; 2 * MAX_IDENTIFIERS].into(),
         },
     };
     let promise = CoordinatorMessage::Promise(Promise {

@@ -64,6 +64,7 @@ fn list_answered_batches(steps: &[&[(u8, u64)]]) -> Vec<u64> {
                     unix_ms,
                     labels: Vec::new(),
                     sealed_tokens: Vec::new(),
+                    flag_key_versions: Vec::new(),
                 }),
             }));
             let sender = NodeId::Aggregator {

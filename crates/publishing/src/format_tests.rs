@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use nilhaven_manifest::MemberId;
 use nilhaven_manifest::testing::{Consortium, generate_consortium};
-use nilhaven_standby::{HolderKind, Part, VersionSeed};
+use nilhaven_standby::{HeldFlagKey, HolderKind, Part, VersionSeed};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -43,6 +43,7 @@ fn seal_sample_payload() -> (Consortium, Topology, SealedPayload) {
     let metadata = Metadata::Version(VersionMetadata {
         stamp: STAMP,
         seed: VersionSeed::generate(rng),
+        flag_key: HeldFlagKey::generate(rng),
         shards: vec![(4096, ShardReference::Key([7; 16]))],
     });
     let part = Part::from_bytes(HolderKind::Key, Bytes::from_static(&DELTA_KEY)).unwrap();

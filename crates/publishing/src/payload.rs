@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use nilhaven_crypto::envelope::{EncryptionSecretKey, Envelope, decrypt, encrypt_to};
 use nilhaven_manifest::{MemberId, hash_value};
-use nilhaven_standby::{HolderKind, Part, VersionSeed};
+use nilhaven_standby::{HeldFlagKey, HolderKind, Part, VersionSeed};
 use rand::{CryptoRng, RngExt};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,7 @@ pub(crate) enum Metadata {
 pub(crate) struct VersionMetadata {
     pub stamp: Stamp,
     pub seed: VersionSeed,
+    pub flag_key: HeldFlagKey,
     /// Consecutive runs of buckets: the length of each, and its shard.
     pub shards: Vec<(u16, ShardReference)>,
 }

@@ -40,6 +40,8 @@ pub(crate) struct Assignment {
 #[derive(Debug)]
 pub struct Topology {
     pub(crate) consortium: String,
+    pub(crate) manifest_version: u32,
+    pub(crate) manifest_hash: [u8; 32],
     pub(crate) aggregator_count: u8,
     pub(crate) majority: u32,
     pub(crate) min_responders: u16,
@@ -73,6 +75,8 @@ impl Topology {
         }
         Self {
             consortium: manifest.consortium.clone(),
+            manifest_version: manifest.version,
+            manifest_hash: manifest.hash(),
             aggregator_count: manifest.aggregator_count(),
             majority: manifest.threshold().into(),
             min_responders: manifest.min_responders,

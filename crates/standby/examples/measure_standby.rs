@@ -3,11 +3,12 @@
 
 use std::time::Instant;
 
-use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_crypto::Label;
+use nilhaven_crypto::sealing::SealingKey;
 use nilhaven_crypto::{Token, TokenHash};
 use nilhaven_standby::{
-    HeldVersion, HolderKind, LevelChange, VersionId, VersionSeed, build_delta, build_shard,
-    decode_words, encode_level, select_shard,
+    HeldFlagKey, HeldVersion, HolderKind, LevelChange, VersionId, VersionSeed, build_delta,
+    build_shard, decode_answers, encode_level, select_shard,
 };
 use rand::{RngExt, rngs::ThreadRng, seq::IndexedRandom};
 
@@ -91,11 +92,17 @@ fn build_owner(
         delta.table.to_bytes().len(),
         delta_seconds[0] * 1e3
     );
-    let (id, seed) = (VersionId::generate(rng), VersionSeed::generate(rng));
+    let (id, seed) = (VersionId::generate(1, rng), VersionSeed::generate(rng));
     let versions = [HolderKind::Table, HolderKind::Key].map(|kind| {
         let shards = shards.iter().map(|shard| shard.get(kind).clone()).collect();
-        HeldVersion::new(id, seed.clone(), shards, delta.get(kind).clone())
-            .expect("the parts are of one kind")
+        HeldVersion::new(
+            id,
+            seed.clone(),
+            HeldFlagKey::generate(rng),
+            shards,
+            delta.get(kind).clone(),
+        )
+        .expect("the parts are of one kind")
     });
     (versions, tokens.into_iter().flatten().zip(sample).collect())
 }
@@ -119,17 +126,24 @@ fn measure_batches(
             .map(|entry| entry.map_or(Token(rng.random()), |(token, _)| *token))
             .collect();
         let digest = rng.random();
+        let sum_keys =
+            SealingKey::generate(rng).derive_sum_keys(&vec![Label([0; 16]); batch_length], &tokens);
         let table = time_call(&mut seconds[0], || {
-            table.encode_words(&digest, &tokens, |_| FieldElement::ONE)
+            table.encode_answer(&digest, &tokens, &sum_keys)
         });
         let key = time_call(&mut seconds[1], || {
-            key.encode_words(&digest, &tokens, |_| FieldElement::ONE)
+            key.encode_answer(&digest, &tokens, &sum_keys)
         });
-        let decoded = time_call(&mut seconds[2], || decode_words(&table.words, &key.words));
-        for ((entry, value), negated_blind) in entries.iter().zip(decoded).zip(key.negated_blinds) {
+        let decoded = time_call(&mut seconds[2], || decode_answers(&table.bytes, &key.bytes));
+        for (index, (entry, value)) in entries.iter().zip(decoded).enumerate() {
             let expected = encode_level(entry.map_or(0, |(_, change)| change.level));
             match value {
-                Some(value) => wrong_count += usize::from(value + negated_blind != expected),
+                Some(value) => {
+                    wrong_count += usize::from(
+                        sum_keys[index].decode_sum(value + key.negated_blinds[index], 0)
+                            != expected,
+                    )
+                }
                 None => failure_counts[usize::from(entry.is_some())] += 1,
             }
         }

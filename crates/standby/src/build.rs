@@ -9,7 +9,9 @@ use rand::{CryptoRng, RngExt};
 use crate::codes::Layer;
 use crate::fuse::FuseTable;
 use crate::part::{Contents, TableKey};
-use crate::{BuildError, HeldVersion, HolderKind, MAX_LEVEL, Part, VersionId, VersionSeed};
+use crate::{
+    BuildError, HeldFlagKey, HeldVersion, HolderKind, MAX_LEVEL, Part, VersionId, VersionSeed,
+};
 
 /// One value for each kind of holder. No party other than the owner may have both.
 #[derive(Clone, Debug)]
@@ -78,9 +80,15 @@ pub fn build_version(entries: &[(Token, u8)], rng: &mut impl CryptoRng) -> Parts
     );
     let shard = build_shard(&entries, entries.len(), rng).expect("the entries are valid");
     let delta = build_delta(&[], 0, rng).expect("an empty delta is valid");
-    let (id, seed) = (VersionId::generate(rng), VersionSeed::generate(rng));
-    let assemble = |shard, delta| {
-        let version = HeldVersion::new(id, seed.clone(), Arc::new([shard]), delta);
+    let (id, seed) = (VersionId::generate(0, rng), VersionSeed::generate(rng));
+    let mut assemble = |shard, delta| {
+        let version = HeldVersion::new(
+            id,
+            seed.clone(),
+            HeldFlagKey::generate(rng),
+            Arc::new([shard]),
+            delta,
+        );
         Arc::new(version.expect("both parts are of one kind"))
     };
     Parts {

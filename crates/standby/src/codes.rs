@@ -20,6 +20,50 @@ pub(crate) const BIT_WEIGHTS: [FieldElement; MAX_CODE_BITS] = [
     FieldElement::new(FLAG + 1),
 ];
 
+/// What each set bit adds to the flagger count in a code's value.
+const FLAG_WEIGHTS: [FieldElement; MAX_CODE_BITS] = [
+    FieldElement::ZERO,
+    FieldElement::ZERO,
+    FieldElement::ONE,
+    FieldElement::ONE,
+];
+
+/// The linear function of a code that words compute.
+#[derive(Clone, Copy)]
+pub(crate) struct Factors {
+    /// Multiplies the code's value.
+    pub value: FieldElement,
+    /// Multiplies the flagger count in that value: -1, 0 or 1.
+    pub flag: FieldElement,
+}
+
+impl From<FieldElement> for Factors {
+    fn from(value: FieldElement) -> Self {
+        Self {
+            value,
+            flag: FieldElement::ZERO,
+        }
+    }
+}
+
+impl Factors {
+    /// Returns what `bit` adds to the result of [`Self::evaluate_code`].
+    #[inline]
+    pub fn weigh_bit(self, bit: usize) -> FieldElement {
+        self.value * BIT_WEIGHTS[bit] + self.flag * FLAG_WEIGHTS[bit]
+    }
+
+    #[inline]
+    pub fn evaluate_code(self, layer: Layer, code: u64) -> FieldElement {
+        let offset = match layer {
+            Layer::Shard => FieldElement::new(layer.compute_value(0).value() / FLAG),
+            Layer::Delta => -FieldElement::ONE,
+        };
+        self.value * layer.compute_value(code)
+            + self.flag * (offset + sum_selected(&FLAG_WEIGHTS, code))
+    }
+}
+
 /// Returns a member's contribution for `level`, without branching on it: the level in the low 16
 /// bits, and above them 1 if it is nonzero.
 pub fn encode_level(level: u8) -> FieldElement {

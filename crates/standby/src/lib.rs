@@ -2,11 +2,12 @@
 //!
 //! A member (the *owner*) splits its levels into tables and keys, each of which is random data
 //! without the other. For a batch of tokens, a table holder and a key holder each call
-//! [`HeldVersion::encode_words`], and the coordinator combines both with [`decode_words`] into the
-//! owner's blinded levels. `docs/cryptography.md` specifies the construction.
+//! [`HeldVersion::encode_answer`], and the coordinator combines both with [`decode_answers`] into the
+//! owner's blinded contributions. `docs/cryptography.md` specifies the construction.
 //!
 //! Nothing here performs I/O or reads a clock, and randomness is always a parameter.
 
+mod answer;
 mod build;
 mod codes;
 mod error;
@@ -18,6 +19,7 @@ mod part;
 mod version;
 mod words;
 
+pub use answer::{Answer, HeldFlagKey, decode_answers};
 pub use build::{LevelChange, Parts, build_delta, build_shard, build_version};
 pub use codes::{MAX_LEVEL, encode_level};
 pub use error::{BuildError, InvalidPart};

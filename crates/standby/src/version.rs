@@ -3,23 +3,28 @@
 use std::fmt;
 use std::sync::Arc;
 
-use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_crypto::sharing::{FieldElement, SumKey};
 use nilhaven_crypto::{Token, TokenHash};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
 use crate::codes::Layer;
 use crate::part::look_up_all;
-use crate::{EncodedWords, HolderKind, InvalidPart, Part, words};
+use crate::{Answer, EncodedWords, HeldFlagKey, HolderKind, InvalidPart, Part, answer, words};
 
-/// Identifies a version. It is random, because a restored disk would repeat a counter.
+/// Identifies a version. It is its publisher's manifest version, and 96 bits that are random because a restored disk would repeat a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VersionId(pub [u8; 16]);
 
 impl VersionId {
-    /// Generates a random ID.
-    pub fn generate(rng: &mut impl CryptoRng) -> Self {
-        Self(rng.random())
+    /// Generates the ID of a version with the flag keys of `manifest_version`.
+    pub fn generate(manifest_version: u32, rng: &mut impl CryptoRng) -> Self {
+        Self((rng.random::<u128>() << u32::BITS | u128::from(manifest_version)).to_be_bytes())
+    }
+
+    /// Returns the argument of [`Self::generate`].
+    pub fn get_manifest_version(self) -> u32 {
+        u128::from_be_bytes(self.0) as u32
     }
 }
 
@@ -54,6 +59,7 @@ pub fn select_shard(token: TokenHash, shard_count: usize) -> usize {
 pub struct HeldVersion {
     id: VersionId,
     seed: VersionSeed,
+    flag_key: HeldFlagKey,
     shards: Arc<[Part]>,
     delta: Part,
 }
@@ -63,6 +69,7 @@ impl HeldVersion {
     pub fn new(
         id: VersionId,
         seed: VersionSeed,
+        flag_key: HeldFlagKey,
         shards: Arc<[Part]>,
         delta: Part,
     ) -> Result<Self, InvalidPart> {
@@ -75,6 +82,7 @@ impl HeldVersion {
         Ok(Self {
             id,
             seed,
+            flag_key,
             shards,
             delta,
         })
@@ -83,6 +91,11 @@ impl HeldVersion {
     /// Returns the version's ID.
     pub fn id(&self) -> VersionId {
         self.id
+    }
+
+    /// Returns this holder's flag key.
+    pub fn get_flag_key(&self) -> &HeldFlagKey {
+        &self.flag_key
     }
 
     /// Returns the kind of holder that this part is for.
@@ -101,11 +114,28 @@ impl HeldVersion {
         }))
     }
 
-    /// Encodes this holder's answer for `tokens`. The result is deterministic. A key holder multiplies the
-    /// owner's value for each token by `get_factor` of its index.
+    /// Encodes this holder's answer for `tokens`, each under the one of `sum_keys` at its index. The
+    /// result is deterministic.
     ///
-    /// The holder must compute `batch_digest` itself, from data that determines `tokens` and their
-    /// order. Answers for two different token lists under one digest reveal levels.
+    /// The holder must compute `batch_digest` itself, from data that determines `tokens`, their order and
+    /// `sum_keys`. Answers for two different token lists under one digest reveal levels.
+    pub fn encode_answer(
+        &self,
+        batch_digest: &[u8; 32],
+        tokens: &[Token],
+        sum_keys: &[SumKey],
+    ) -> Answer {
+        answer::encode_answer(
+            self.kind(),
+            &self.derive_batch_seed(batch_digest),
+            self.look_up_outputs(tokens).as_chunks().0,
+            &self.flag_key.key.derive_factors(batch_digest, tokens.len()),
+            sum_keys,
+        )
+    }
+
+    /// Encodes one set of words, from which checkers with both holders' parts read the owner's levels. A key
+    /// holder multiplies the value for each token by `get_factor` of its index.
     pub fn encode_words(
         &self,
         batch_digest: &[u8; 32],
@@ -113,8 +143,14 @@ impl HeldVersion {
         get_factor: impl Fn(usize) -> FieldElement,
     ) -> EncodedWords {
         let outputs = self.look_up_outputs(tokens);
-        let hash = blake3::keyed_hash(&self.seed.0, batch_digest);
-        let batch_key = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let batch_key = self.derive_batch_seed(batch_digest).as_chunks().0[0];
         words::encode_outputs(self.kind(), batch_key, outputs.as_chunks().0, get_factor)
+    }
+
+    /// It must depend on all that selects the outputs: under one seed, the pads of two different answers would cancel.
+    fn derive_batch_seed(&self, batch_digest: &[u8; 32]) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_keyed(&self.seed.0);
+        hasher.update(batch_digest);
+        hasher.finalize().into()
     }
 }

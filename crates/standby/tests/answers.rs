@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use nilhaven_crypto::{Token, sharing::FieldElement};
 use nilhaven_standby::{
-    BuildError, HeldVersion, HolderKind, InvalidPart, LevelChange, MAX_TABLE_CAPACITY, Part,
-    VersionId, VersionSeed, build_delta, build_shard, build_version, decode_words, encode_level,
-    select_shard,
+    BuildError, HeldFlagKey, HeldVersion, HolderKind, InvalidPart, LevelChange, MAX_TABLE_CAPACITY,
+    Part, VersionId, VersionSeed, build_delta, build_shard, build_version, decode_words,
+    encode_level, select_shard,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -79,7 +79,7 @@ fn every_change_of_level_decodes_from_transferred_parts() {
         .collect();
     let delta = build_delta(&changes, 2000, &mut rng).unwrap();
     let (id, seed) = (
-        VersionId::generate(&mut rng),
+        VersionId::generate(1, &mut rng),
         VersionSeed::generate(&mut rng),
     );
     let [table, key] = [HolderKind::Table, HolderKind::Key].map(|kind| {
@@ -88,7 +88,14 @@ fn every_change_of_level_decodes_from_transferred_parts() {
             .iter()
             .map(|shard| transfer_part(shard.get(kind)))
             .collect();
-        HeldVersion::new(id, seed.clone(), shards, transfer_part(delta.get(kind))).unwrap()
+        HeldVersion::new(
+            id,
+            seed.clone(),
+            HeldFlagKey::generate(&mut rand::rng()),
+            shards,
+            transfer_part(delta.get(kind)),
+        )
+        .unwrap()
     });
     let expected: Vec<_> = changes
         .iter()
@@ -159,11 +166,19 @@ fn invalid_parts_are_refused() {
     }
     assert!(Part::from_bytes(HolderKind::Key, bytes).is_err());
     let (id, seed) = (
-        VersionId::generate(&mut rng),
+        VersionId::generate(1, &mut rng),
         VersionSeed::generate(&mut rng),
     );
-    let assemble =
-        |shards| HeldVersion::new(id, seed.clone(), shards, shard.key.clone()).unwrap_err();
+    let assemble = |shards| {
+        HeldVersion::new(
+            id,
+            seed.clone(),
+            HeldFlagKey::generate(&mut rand::rng()),
+            shards,
+            shard.key.clone(),
+        )
+        .unwrap_err()
+    };
     assert_eq!(assemble(Arc::from([])), InvalidPart::NoShards);
     assert_eq!(
         assemble(Arc::from([shard.table.clone()])),
@@ -185,6 +200,7 @@ fn words_of_fixed_parts_keep_their_bytes() {
             let version = HeldVersion::new(
                 VersionId([0; 16]),
                 seed.clone(),
+                HeldFlagKey::generate(&mut rand::rng()),
                 Arc::new([part.clone()]),
                 part,
             );

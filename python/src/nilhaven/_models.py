@@ -38,11 +38,15 @@ class Identifier:
 
 @dataclass(frozen=True, slots=True)
 class IdentifierResult:
-    """The sum of the counted members' levels, and how many of them have a level above 0."""
+    """The sum of the counted members' levels, and how many of them have a level above 0.
+
+    If a member has falsified them, `tampered` is true, both are 0 and the verdict is `suspicious`.
+    """
 
     verdict: Verdict
     score_sum: int = field(repr=False)
     flagged_by: int = field(repr=False)
+    tampered: bool = field(default=False, repr=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -214,7 +218,9 @@ def decode_identifier_entry(entry: JsonObject) -> IdentifierResult | SkippedIden
     if "error" in entry:
         error = entry["error"]
         return SkippedIdentifier(error["code"], error["field"], error["detail"])
-    return IdentifierResult(entry["verdict"], entry["score_sum"], entry["flagged_by"])
+    return IdentifierResult(
+        entry["verdict"], entry["score_sum"], entry["flagged_by"], entry.get("tampered", False)
+    )
 
 
 def decode_query_response(body: JsonObject) -> VerdictResponse | Refusal:

@@ -60,6 +60,7 @@ impl MemberBackend for DelayBackend {
             verdict: Verdict::Clear,
             score_sum: 0,
             flagged_by: 0,
+            is_tampered: false,
         };
         Ok(QueryOutcome::Verdict {
             responders: 40,

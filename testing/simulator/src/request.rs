@@ -8,7 +8,7 @@ use nilhaven_manifest::MemberId;
 use nilhaven_protocol::member::{Identifier, Query};
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
 use nilhaven_protocol::tally::encode_level;
-use nilhaven_protocol::value::{Basis, Entry, Scoring};
+use nilhaven_protocol::value::{Basis, Entry, Scoring, SumFormat};
 use rand::RngExt as _;
 
 use crate::levels::{REPORTED_COUNT, draw_levels};
@@ -99,10 +99,17 @@ impl Request {
         }
     }
 
-    /// Derives the key of each identifier's sum under `manifest_version`.
-    pub fn derive_sum_keys(&self, fixture: &Fixture, manifest_version: u32) -> Vec<SumKey> {
+    /// Derives the key of each identifier's sum in a value of `manifest_version` and `format`.
+    pub fn derive_sum_keys(
+        &self,
+        fixture: &Fixture,
+        manifest_version: u32,
+        format: SumFormat,
+    ) -> Vec<SumKey> {
         let identifier_count = self.count_identifiers();
-        if !fixture.get_manifest(manifest_version).authenticates_sums {
+        if format != SumFormat::WithFlags
+            && !fixture.get_manifest(manifest_version).authenticates_sums
+        {
             return vec![SumKey::IDENTITY; identifier_count];
         }
         let tokens = Vec::from_iter(self.list_indices().map(|index| match index {
@@ -156,7 +163,7 @@ pub fn create_value(
         answered: (0..responder_count).collect(),
         nonces,
         covers: Vec::new(),
-        is_version_1: false,
+        format: SumFormat::TalliesOnly,
     });
     let entry = Entry {
         key,

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use nilhaven_crypto::Token;
 use nilhaven_crypto::oprf::{CombinedKey, KeyShare};
+use nilhaven_crypto::sharing::FlagKeys;
 use nilhaven_manifest::testing::generate_consortium;
 use nilhaven_manifest::{
     AggregatorSecrets, Manifest, MemberId, MemberSecrets, NamedHolders, RoutingEntry, SecretKeys,
@@ -51,7 +52,8 @@ pub struct Fixture {
     pub manifests: Vec<Manifest>,
     /// Each member's secrets, which are the same in every version.
     pub member_secrets: Vec<MemberSecrets>,
-    pub(crate) member_keys: Vec<SecretKeys>,
+    /// By member index.
+    pub member_keys: Vec<SecretKeys>,
     pub(crate) key_shares: Vec<KeyShare>,
     pub(crate) topology: Arc<Topology>,
     pub(crate) oprf_key: CombinedKey,
@@ -141,10 +143,22 @@ impl Fixture {
             reported_tokens: oprf_key.tokenize(&Vec::from_iter(identifiers.chunks(1))),
             oprf_key,
             topology: Arc::new(Topology::new(&manifests[0])),
-            member_keys: consortium.member_keys,
             key_shares: consortium.key_shares,
-            member_chains: build_chains(&manifests, &consortium.member_secrets),
-            aggregator_chains: build_chains(&manifests, &consortium.aggregator_secrets),
+            member_chains: build_chains(&manifests, member_count.into(), |index, manifest| {
+                MemberSecrets {
+                    flag_keys: FlagKeys::derive(
+                        &consortium.member_keys[index].encryption,
+                        &manifest.hash(),
+                    ),
+                    ..consortium.member_secrets[index].clone()
+                }
+            }),
+            member_keys: consortium.member_keys,
+            aggregator_chains: build_chains(
+                &manifests,
+                scenario.aggregator_count.into(),
+                |index, _| consortium.aggregator_secrets[index].clone(),
+            ),
             member_secrets: consortium.member_secrets,
             manifests,
         }
@@ -166,11 +180,16 @@ impl Fixture {
     }
 }
 
-fn build_chains<S: Clone>(manifests: &[Manifest], all_secrets: &[S]) -> Vec<Vec<Versions<S>>> {
-    let build_party_chains = |secrets: &S| {
+/// `get_secrets` takes the index of one of `party_count` organizations.
+fn build_chains<S>(
+    manifests: &[Manifest],
+    party_count: usize,
+    get_secrets: impl Fn(usize, &Manifest) -> S,
+) -> Vec<Vec<Versions<S>>> {
+    let build_party_chains = |index| {
         let create_version = |manifest: &Manifest| Version {
             consortium: Consortium::new(manifest.clone()),
-            secrets: secrets.clone(),
+            secrets: get_secrets(index, manifest),
             installed_at: None,
         };
         let mut chain = Versions::new(create_version(&manifests[0]));
@@ -180,5 +199,5 @@ fn build_chains<S: Clone>(manifests: &[Manifest], all_secrets: &[S]) -> Vec<Vec<
         };
         manifests.iter().map(extend_chain).collect()
     };
-    all_secrets.iter().map(build_party_chains).collect()
+    (0..party_count).map(build_party_chains).collect()
 }

@@ -1,6 +1,6 @@
 //! Hand-built histories that break each promise, to show that the checker reports it.
 
-use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_crypto::sharing::{Contribution, FieldElement};
 use nilhaven_protocol::member::{AggregatorAddress, Outcome};
 use nilhaven_protocol::message::QueryShares;
 use nilhaven_protocol::query::PerIdentifier;
@@ -54,7 +54,7 @@ impl History {
     }
 
     /// Returns the sums themselves, which are a valid sharing of degree 0.
-    fn remove_masks(&self, proposal: &Proposal) -> PerIdentifier<FieldElement> {
+    fn remove_masks(&self, proposal: &Proposal) -> PerIdentifier<Contribution> {
         let (entry, Some(scoring)) = (&proposal.entries[0], &proposal.basis.scoring) else {
             return PerIdentifier::new();
         };
@@ -68,19 +68,25 @@ impl History {
                 .add_masks(&scoring.digest, nonce, &labels, &mut masks);
         }
         let pairs = entry.masked_sums.iter().zip(masks);
-        pairs.map(|(&sum, mask)| sum - mask).collect()
+        pairs
+            .map(|(&sum, mask)| Contribution {
+                tally: sum - mask,
+                flag: FieldElement::ZERO,
+            })
+            .collect()
     }
 
     fn vote_with(
         &mut self,
         proposal: &Proposal,
         voters: &[u8],
-        shares: PerIdentifier<FieldElement>,
+        shares: PerIdentifier<Contribution>,
     ) -> Result<(), Violation> {
         self.checker.observe_proposal(0, proposal)?;
         let scoring = proposal.basis.scoring.as_ref();
         let shares = QueryShares {
             proposed_at_ms: 0,
+            has_flags: false,
             query_id: self.request.key.query_id,
             ballot: proposal.ballot,
             fingerprint: self.request.compute_fingerprint(),
@@ -153,7 +159,7 @@ fn a_vote_below_k_and_a_wrong_sum_are_reported() {
     );
     let proposal = history.create_proposal(2, 2);
     let mut shares = history.remove_masks(&proposal);
-    shares[2] += FieldElement::new(1);
+    shares[2].tally += FieldElement::new(1);
     assert_eq!(
         history.vote_with(&proposal, &[0, 1], shares),
         Err(Violation::WrongSum(key))

@@ -147,8 +147,9 @@ fn known_issue_a_querier_with_slow_links_is_refused_with_a_margin() {
     load.failure = Failure::DelayRoundTrips(SlowLinks::Member, 92 * MILLISECOND);
     load.has_one_gateway = true;
     load.measured.duration = 2 * DETECTION_TIME;
-    let result = run_seeds(&load, 0..1).unwrap().remove(0);
-    let latencies = (result.list_losses()).filter_map(|query| Some(query.response.as_ref()?.0));
+    let results = run_seeds(&load, 0..8).unwrap();
+    let latencies = (results.iter().flat_map(|result| result.list_losses()))
+        .filter_map(|query| Some(query.response.as_ref()?.0));
     let max_latency = latencies.max().expect("a query is refused");
     assert!(
         max_latency < 190 * MILLISECOND,

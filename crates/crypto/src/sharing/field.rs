@@ -58,6 +58,12 @@ impl FieldElement {
         Self::reduce_once(((folded & modulus) + (folded >> 31)) as u32)
     }
 
+    /// Maps a uniform 64-bit integer to a nearly uniform nonzero element, which its high bits determine.
+    #[inline]
+    pub(super) const fn from_u64_nonzero(value: u64) -> Self {
+        Self::new(((value as u128 * (Self::MODULUS - 1) as u128) >> 64) as u32 + 1)
+    }
+
     /// Returns an integer below 2^34 that is congruent to `self * factor`. It uses 2^32 = 2 and
     /// only 32-bit multiplications, so loops over it are vectorized.
     #[inline(always)]

@@ -3,8 +3,8 @@
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use super::FieldElement;
 use super::shamir::evaluate_vanishing_polynomial;
+use super::{Contribution, FieldElement};
 use crate::block_cipher::AesKey;
 use crate::{Label, MAX_AGGREGATORS, get_threshold};
 
@@ -24,10 +24,10 @@ impl Nonce {
     }
 }
 
-/// The half of a seed's 128-bit output that a mask is made from.
+/// The half of a seed's 128-bit output that the mask of a single element is made from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MaskHalf {
-    /// Masks every response.
+    /// Opens the stored values of releases up to 0.5.0.
     First,
     /// Needed only to open the values of version 1 decision segments, which hold masks of both halves.
     Second,
@@ -130,11 +130,24 @@ impl MemberSeeds {
         }
     }
 
-    /// Adds to each of `values` the mask of the label at the same index. Equal labels get equal
+    /// Adds to each of `contributions` the mask of the label at the same index. Equal labels get equal
     /// masks, so `labels` must be distinct.
     ///
     /// # Panics
     /// If the slices differ in length.
+    pub fn mask_contributions(
+        &self,
+        digest: &[u8; 32],
+        nonce: Nonce,
+        labels: &[Label],
+        contributions: &mut [Contribution],
+    ) {
+        let context = derive_contexts(digest, nonce).contribution;
+        let terms = (self.seeds.iter()).map(|seed| (seed, context, FieldElement::ONE));
+        add_weighted_outputs(terms, labels, reduce_halves, contributions);
+    }
+
+    /// Like [`Self::mask_contributions`] for single elements, the counterpart of [`add_mask_shares`].
     pub fn add_masks(
         &self,
         digest: &[u8; 32],
@@ -142,9 +155,14 @@ impl MemberSeeds {
         labels: &[Label],
         values: &mut [FieldElement],
     ) {
-        let context = derive_context(digest, nonce);
+        let context = derive_contexts(digest, nonce).element;
         let terms = (self.seeds.iter()).map(|seed| (seed, context, FieldElement::ONE));
-        add_weighted_outputs(terms, labels, MaskHalf::First, values);
+        add_weighted_outputs(
+            terms,
+            labels,
+            |[first, _]| FieldElement::from_u64(first),
+            values,
+        );
     }
 }
 
@@ -191,7 +209,7 @@ impl AggregatorSeeds {
     pub fn bind_to_response(&self, digest: &[u8; 32], nonce: Nonce) -> ResponseSeeds<'_> {
         ResponseSeeds {
             seeds: self,
-            context: derive_context(digest, nonce),
+            contexts: derive_contexts(digest, nonce),
         }
     }
 }
@@ -200,26 +218,44 @@ impl AggregatorSeeds {
 #[derive(Clone, Copy)]
 pub struct ResponseSeeds<'a> {
     seeds: &'a AggregatorSeeds,
-    context: [u8; 16],
+    contexts: Contexts,
 }
 
 /// Adds to each of `sums` the shares of all `responses`' masks of the label at the same index.
 ///
 /// # Panics
 /// If `labels` and `sums` differ in length.
+pub fn add_contribution_mask_shares(
+    responses: &[ResponseSeeds<'_>],
+    labels: &[Label],
+    sums: &mut [Contribution],
+) {
+    let terms = list_terms(responses, |contexts| contexts.contribution);
+    add_weighted_outputs(terms, labels, reduce_halves, sums);
+}
+
+/// Like [`add_contribution_mask_shares`] for the single elements that releases up to 0.5.0 stored.
 pub fn add_mask_shares(
     responses: &[ResponseSeeds<'_>],
     labels: &[Label],
     half: MaskHalf,
     sums: &mut [FieldElement],
 ) {
-    let terms = responses
+    let terms = list_terms(responses, |contexts| contexts.element);
+    let reduce_half = |halves: [u64; 2]| FieldElement::from_u64(halves[half as usize]);
+    add_weighted_outputs(terms, labels, reduce_half, sums);
+}
+
+fn list_terms<'a>(
+    responses: &[ResponseSeeds<'a>],
+    select_context: impl Fn(Contexts) -> [u8; 16] + Copy,
+) -> impl Iterator<Item = (&'a AesKey, [u8; 16], FieldElement)> + Clone {
+    responses
         .iter()
-        .flat_map(|&ResponseSeeds { seeds, context }| {
+        .flat_map(move |&ResponseSeeds { seeds, contexts }| {
             let weighted_seeds = seeds.seeds.iter().zip(&seeds.weights);
-            weighted_seeds.map(move |(seed, &weight)| (seed, context, weight))
-        });
-    add_weighted_outputs(terms, labels, half, sums);
+            weighted_seeds.map(move |(seed, &weight)| (seed, select_context(contexts), weight))
+        })
 }
 
 impl TryFrom<EncodedMemberSeeds> for MemberSeeds {
@@ -305,20 +341,37 @@ fn compute_weights(aggregator_count: u8, aggregator: u8) -> Vec<FieldElement> {
         .collect()
 }
 
-/// Returns the first block of the PRF's input for one response.
-fn derive_context(digest: &[u8; 32], nonce: Nonce) -> [u8; 16] {
+/// The first block of the PRF's input for one response.
+///
+/// The two are independent, so a coordinator that proposes a stored format unmasks no part of a [`Contribution`].
+#[derive(Clone, Copy)]
+struct Contexts {
+    element: [u8; 16],
+    contribution: [u8; 16],
+}
+
+fn derive_contexts(digest: &[u8; 32], nonce: Nonce) -> Contexts {
     let hash = blake3::keyed_hash(digest, &nonce.0);
-    hash.as_bytes().as_chunks::<16>().0[0]
+    let (halves, _) = hash.as_bytes().as_chunks();
+    Contexts {
+        element: halves[0],
+        contribution: halves[1],
+    }
+}
+
+fn reduce_halves(halves: [u64; 2]) -> Contribution {
+    let [tally, flag] = halves.map(FieldElement::from_u64);
+    Contribution { tally, flag }
 }
 
 /// Adds to `sums` the PRF outputs of each seed and context in `terms`, multiplied by that term's weight.
 ///
 /// The PRF is AES-CBC-MAC of two blocks: the context, then the label.
-fn add_weighted_outputs<'a>(
+fn add_weighted_outputs<'a, T: std::ops::AddAssign>(
     terms: impl Iterator<Item = (&'a AesKey, [u8; 16], FieldElement)> + Clone,
     labels: &[Label],
-    half: MaskHalf,
-    sums: &mut [FieldElement],
+    reduce_sums: impl Fn([u64; 2]) -> T,
+    sums: &mut [T],
 ) {
     assert_eq!(
         labels.len(),
@@ -341,7 +394,7 @@ fn add_weighted_outputs<'a>(
             });
         }
         for (sum, halves) in sums.iter_mut().zip(&wide_sums) {
-            *sum += FieldElement::from_u64(halves[half as usize]);
+            *sum += reduce_sums(*halves);
         }
     }
 }

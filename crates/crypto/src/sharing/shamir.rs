@@ -1,6 +1,6 @@
 //! Shamir sharing in which aggregator i holds the polynomial's value at i + 1.
 
-use super::FieldElement;
+use super::{Contribution, FieldElement};
 use crate::{Label, MAX_AGGREGATORS, get_threshold};
 
 /// The inverses of all evaluation points, and so of all their positive differences.
@@ -65,6 +65,22 @@ pub fn reconstruct(shares: &[(u8, FieldElement)]) -> FieldElement {
         secret += term;
     }
     secret
+}
+
+/// Applies [`reconstruct`] to both elements of `shares`.
+pub fn reconstruct_contribution(
+    shares: impl IntoIterator<Item = (u8, Contribution)>,
+) -> Contribution {
+    let [mut tallies, mut flags] = [[(0, FieldElement::ZERO); MAX_AGGREGATORS as usize]; 2];
+    let mut count = 0;
+    for (aggregator, share) in shares {
+        (tallies[count], flags[count]) = ((aggregator, share.tally), (aggregator, share.flag));
+        count += 1;
+    }
+    Contribution {
+        tally: reconstruct(&tallies[..count]),
+        flag: reconstruct(&flags[..count]),
+    }
 }
 
 /// Evaluates, at `aggregator`'s point, the polynomial that is 1 at 0 and 0 at the point of each of `roots`.

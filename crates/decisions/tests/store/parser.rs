@@ -13,6 +13,7 @@ use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::Cover;
+use nilhaven_protocol::value::SumFormat;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -70,7 +71,7 @@ fn version_1_fixture_is_readable() {
         basis
             .scoring
             .iter_mut()
-            .for_each(|scoring| scoring.is_version_1 = true);
+            .for_each(|scoring| scoring.format = SumFormat::Version1);
         proposal
     };
     let mut expected = MemoryStore::default();
@@ -109,7 +110,7 @@ fn version_2_fixture_is_readable() {
         key_holder_index: 9,
         nonce: Nonce([7; 8]),
     });
-    migrated_scoring.is_version_1 = true;
+    migrated_scoring.format = SumFormat::Version1;
     let mut expected = MemoryStore::default();
     for proposal in [covered, migrated, refusal] {
         expected.append(&proposal).unwrap();

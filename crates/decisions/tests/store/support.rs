@@ -12,7 +12,7 @@ use nilhaven_manifest::MemberId;
 use nilhaven_protocol::decision_store::{DecisionStore, LogMetadata, Sequence};
 use nilhaven_protocol::log_history::{LogPosition, Restart, RestartId, RestartSource};
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
-use nilhaven_protocol::value::{Accepted, Ballot, Basis, Entry, Proposal, Scoring};
+use nilhaven_protocol::value::{Accepted, Ballot, Basis, Entry, Proposal, Scoring, SumFormat};
 
 const SYNC_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -69,7 +69,7 @@ pub fn create_proposal(round: u64, keys: impl IntoIterator<Item = QueryKey>) -> 
     let is_refusal = round.is_multiple_of(4);
     let scoring = Scoring {
         covers: Vec::new(),
-        is_version_1: false,
+        format: SumFormat::TalliesOnly,
         digest: [round as u8; 32],
         answered: [0, 1, 9].into_iter().collect(),
         nonces: vec![Nonce(round.to_le_bytes()); 3],

@@ -168,6 +168,7 @@ fn build_query_schemas() -> Value {
         "verdict": reference_schema("Verdict"),
         "score_sum": describe_count("Sum of the counted members' levels, each 0 to 4."),
         "flagged_by": describe_count("Counted members with a level above 0."),
+        "tampered": describe_type("boolean", "Present if a member has falsified the sums. They are then 0, and the verdict is `suspicious`."),
     });
     let error = json!({
         "code": describe_enum(&[ProblemCode::InvalidIdentifier]),
@@ -203,7 +204,7 @@ fn build_query_schemas() -> Value {
             "oneOf": [reference_schema("IdentifierResult"), reference_schema("SkippedIdentifier")],
         },
         "SkippedIdentifier": describe_object(json!({"error": describe_object(error, &[])}), &[]),
-        "IdentifierResult": describe_object(result, &[]),
+        "IdentifierResult": describe_object(result, &["tampered"]),
         "Verdict": describe_enum(&[Verdict::Clear, Verdict::Suspicious, Verdict::KnownFraud]),
     })
 }

@@ -143,6 +143,7 @@ impl MemberBackend for MockBackend {
             verdict: Verdict::Clear,
             score_sum: 0,
             flagged_by: 0,
+            is_tampered: false,
         };
         let identifiers = vec![clear; query.identifiers.len()];
         self.queries.lock().push(query);

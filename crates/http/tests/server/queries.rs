@@ -32,11 +32,13 @@ async fn final_answers_have_pinned_bytes() {
             verdict: Verdict::KnownFraud,
             score_sum: 9,
             flagged_by: 3,
+            is_tampered: false,
         },
         IdentifierResult {
             verdict: Verdict::Suspicious,
             score_sum: 1,
             flagged_by: 1,
+            is_tampered: false,
         },
     ];
     let verdict = QueryOutcome::Verdict {

@@ -160,6 +160,10 @@ fn format_headline(verdict: &VerdictResponse) -> String {
 
 fn format_entry(entry: &IdentifierEntry) -> String {
     match entry {
+        IdentifierEntry::Queried(result) if result.is_tampered => format!(
+            "{}  tampered: a member has falsified the sums",
+            get_verdict_name(result.verdict)
+        ),
         IdentifierEntry::Queried(result) => format!(
             "{}  flagged_by {}  score_sum {}",
             get_verdict_name(result.verdict),

@@ -1,13 +1,15 @@
 //! Identifies a member whose values make sums invalid.
 //!
-//! After a gateway has reported an invalid sum, the coordinator adds an audit token to some batches. All
+//! After a gateway has reported an invalid or tampered sum, the coordinator adds an audit token to some batches. All
 //! correct members have the same value for it, which says nothing about their reports. The coordinator
 //! unmasks each member's value with its peers' shares, and compares it with the majority's.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use nilhaven_crypto::sharing::{FieldElement, MaskHalf, reconstruct};
+use nilhaven_crypto::sharing::{
+    Contribution, add_contribution_mask_shares, reconstruct_contribution,
+};
 use nilhaven_manifest::{AggregatorSecrets, MemberId};
 
 use crate::consortium::Version;
@@ -28,24 +30,25 @@ pub(super) struct Audit {
     pub version: Arc<Version<AggregatorSecrets>>,
     pub request: AuditRequest,
     /// The audit token's value in each of [`AuditRequest::responses`].
-    pub masked_values: Vec<FieldElement>,
+    pub masked_values: Vec<Contribution>,
 }
 
 /// [`AuditShares::mask_shares`] by aggregator.
-type MaskShares = BTreeMap<u8, Vec<FieldElement>>;
+type MaskShares = BTreeMap<u8, Vec<Contribution>>;
 
 impl Audit {
     /// Returns the members whose value differs from a majority's, by the shares of all aggregators but `omitted`.
     fn list_deviating_members(&self, mask_shares: &MaskShares, omitted: u8) -> Vec<MemberId> {
-        let unmask_value = |(index, &masked_value): (usize, &FieldElement)| {
+        let unmask_value = |(index, &masked_value): (usize, &Contribution)| {
             let points = (mask_shares.iter())
                 .filter(|(aggregator, _)| **aggregator != omitted)
                 .map(|(&aggregator, shares)| (aggregator, shares[index]));
-            (masked_value - reconstruct(&Vec::from_iter(points))).value()
+            masked_value - reconstruct_contribution(points)
         };
         let values = Vec::from_iter(self.masked_values.iter().enumerate().map(unmask_value));
-        let has_majority =
-            |value: &&u32| 2 * values.iter().filter(|other| other == value).count() > values.len();
+        let has_majority = |value: &&Contribution| {
+            2 * values.iter().filter(|other| other == value).count() > values.len()
+        };
         let Some(expected) = values.iter().find(has_majority) else {
             return Vec::new();
         };
@@ -131,9 +134,13 @@ pub(super) fn compute_audit_shares(
     let digest = request.batch.compute_digest(&version.consortium.hash);
     let (label, _) = request.seed.derive_token();
     let mask_shares = request.responses.iter().map(|&(member_index, nonce)| {
-        let mut share = [FieldElement::ZERO];
+        let mut share = [Contribution::default()];
         let seeds = version.secrets.seeds.get(usize::from(member_index))?;
-        seeds.derive_mask_shares(&digest, nonce, &[label], MaskHalf::First, &mut share);
+        add_contribution_mask_shares(
+            &[seeds.bind_to_response(&digest, nonce)],
+            &[label],
+            &mut share,
+        );
         Some(share[0])
     });
     Some(AuditShares {

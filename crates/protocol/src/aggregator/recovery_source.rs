@@ -218,7 +218,7 @@ mod tests {
     use crate::decision_store::MemoryStore;
     use crate::message::Message;
     use crate::query::{Fingerprint, QueryId};
-    use crate::value::{Ballot, Basis, Entry, Scoring};
+    use crate::value::{Ballot, Basis, Entry, Scoring, SumFormat};
 
     const NODE: NodeId = NodeId::Aggregator {
         aggregator: 0,
@@ -248,7 +248,7 @@ mod tests {
                     digest: [0; 32],
                     answered: (0..1_000).collect(),
                     covers: Vec::new(),
-                    is_version_1: false,
+                    format: SumFormat::TalliesOnly,
                     nonces: vec![Nonce::default(); 1_000],
                 }),
             }),

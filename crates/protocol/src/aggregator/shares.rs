@@ -1,14 +1,17 @@
 //! Turns an accepted proposal into this aggregator's shares of its sums.
 
 use nilhaven_crypto::Label;
-use nilhaven_crypto::sharing::{FieldElement, MaskHalf, add_mask_shares, derive_zero_share};
+use nilhaven_crypto::sharing::{
+    Contribution, FieldElement, MaskHalf, ResponseSeeds, add_contribution_mask_shares,
+    add_mask_shares, derive_zero_share,
+};
 use nilhaven_manifest::AggregatorSecrets;
 
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
 use crate::consortium::Version;
 use crate::message::{Accept, QueryShares, derive_standby_digest};
 use crate::query::MAX_IDENTIFIERS;
-use crate::value::{Cover, Entry, Scoring};
+use crate::value::{Cover, Entry, Scoring, SumFormat};
 
 /// An accept with the responder set of each entry.
 pub(super) struct CheckedAccept<'a> {
@@ -64,6 +67,8 @@ impl<'a> CheckedAccept<'a> {
     pub fn compute_shares(&self, aggregator: u8, indices: &[usize]) -> Vec<QueryShares> {
         let proposal = &self.accept.proposal;
         let manifest_version = proposal.basis.manifest_version;
+        let format =
+            (self.scoring.as_ref()).map_or(SumFormat::WithFlags, |(scoring, _)| scoring.format);
         let create_result = |&index: &usize| {
             let entry = &proposal.entries[index];
             QueryShares {
@@ -73,7 +78,8 @@ impl<'a> CheckedAccept<'a> {
                 manifest_version,
                 counts: self.sets[index].map(|set| set.counts),
                 proposed_at_ms: self.accept.proposed_at_ms,
-                shares: entry.masked_sums.clone(),
+                shares: entry.list_sums(format),
+                has_flags: format == SumFormat::WithFlags,
             }
         };
         let mut results: Vec<QueryShares> = indices.iter().map(create_result).collect();
@@ -89,16 +95,19 @@ impl<'a> CheckedAccept<'a> {
                 fingerprint,
                 masked_sums,
             } = &proposal.entries[index];
-            labels.extend(key.derive_labels(fingerprint, manifest_version, masked_sums.len()));
+            let identifier_count = masked_sums.len() / format.count_elements();
+            labels.extend(key.derive_labels(fingerprint, manifest_version, identifier_count));
             sets.resize(labels.len(), self.sets[index].expect("the entry is valid"));
         }
 
         let mask_sums = self.sum_mask_shares(scoring, cohorts, &labels, &sets);
         let (accept, threshold) = (self.accept, self.version.consortium.manifest.threshold());
+        let flag_seed = blake3::derive_key("nilhaven zero seed of flags 1", &accept.zero_seed);
         let shares = results.iter_mut().flat_map(|result| &mut result.shares);
         for ((share, mask_sum), label) in shares.zip(mask_sums).zip(&labels) {
-            let zero_share = derive_zero_share(&accept.zero_seed, label, aggregator, threshold);
-            *share = *share - mask_sum + zero_share;
+            let [tally, flag] = [&accept.zero_seed, &flag_seed]
+                .map(|seed| derive_zero_share(seed, label, aggregator, threshold));
+            *share = *share - mask_sum + Contribution { tally, flag };
         }
         results
     }
@@ -110,7 +119,7 @@ impl<'a> CheckedAccept<'a> {
         cohorts: &WholeCohorts<'_>,
         labels: &[Label],
         sets: &[ResponderSet],
-    ) -> Vec<FieldElement> {
+    ) -> Vec<Contribution> {
         let seeds = &self.version.secrets.seeds;
         let answered = scoring.answered.iter().zip(&scoring.nonces);
         let live = answered
@@ -123,31 +132,63 @@ impl<'a> CheckedAccept<'a> {
             (owner_index, seeds.bind_to_response(&digest, cover.nonce))
         });
 
-        let mut sums = vec![FieldElement::ZERO; labels.len()];
-        let derive_shares = |response, half| {
-            let mut shares = vec![FieldElement::ZERO; labels.len()];
-            add_mask_shares(&[response], labels, half, &mut shares);
-            shares.into_iter()
-        };
+        if scoring.format != SumFormat::WithFlags {
+            return sum_stored_mask_shares(
+                scoring.format,
+                live.chain(covered),
+                cohorts,
+                labels,
+                sets,
+            );
+        }
+
+        let mut sums = vec![Contribution::default(); labels.len()];
         // Nearly always every member counts in every set, and one pass adds all of them.
         let mut common_responses = Vec::with_capacity(seeds.len());
-        for (index, response) in live.clone().chain(covered) {
+        for (index, response) in live.chain(covered) {
             if cohorts.is_counted_in_all(index, sets) {
                 common_responses.push(response);
             } else {
-                let shares = derive_shares(response, MaskHalf::First);
-                cohorts.add_member(index, shares, sets, &mut sums);
+                let mut shares = vec![Contribution::default(); labels.len()];
+                add_contribution_mask_shares(&[response], labels, &mut shares);
+                cohorts.add_member(index, shares.into_iter(), sets, &mut sums);
             }
         }
-        add_mask_shares(&common_responses, labels, MaskHalf::First, &mut sums);
-        if scoring.is_version_1 {
-            // Adds the second mask to every sum, and takes it out of those in which the member counts.
-            for (index, response) in live {
-                add_mask_shares(&[response], labels, MaskHalf::Second, &mut sums);
-                let negated = derive_shares(response, MaskHalf::Second).map(|share| -share);
-                cohorts.add_member(index, negated, sets, &mut sums);
-            }
-        }
+        add_contribution_mask_shares(&common_responses, labels, &mut sums);
         sums
     }
+}
+
+/// Like [`CheckedAccept::sum_mask_shares`] for a `format` without flags. `responses` are by member index.
+fn sum_stored_mask_shares<'a>(
+    format: SumFormat,
+    responses: impl Iterator<Item = (usize, ResponseSeeds<'a>)>,
+    cohorts: &WholeCohorts<'_>,
+    labels: &[Label],
+    sets: &[ResponderSet],
+) -> Vec<Contribution> {
+    let derive_shares = |response, half| {
+        let mut shares = vec![FieldElement::ZERO; labels.len()];
+        add_mask_shares(&[response], labels, half, &mut shares);
+        shares.into_iter()
+    };
+    let mut sums = vec![FieldElement::ZERO; labels.len()];
+    for (index, response) in responses {
+        cohorts.add_member(
+            index,
+            derive_shares(response, MaskHalf::First),
+            sets,
+            &mut sums,
+        );
+        if format == SumFormat::Version1 {
+            // Adds the second mask to every sum, and takes it out of those in which the member counts.
+            add_mask_shares(&[response], labels, MaskHalf::Second, &mut sums);
+            let negated = derive_shares(response, MaskHalf::Second).map(|share| -share);
+            cohorts.add_member(index, negated, sets, &mut sums);
+        }
+    }
+    let flag = FieldElement::ZERO;
+    sums.into_iter()
+        .map(|tally| Contribution { tally, flag })
+        .collect()
 }

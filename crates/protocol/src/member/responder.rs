@@ -3,18 +3,19 @@
 use std::collections::BTreeMap;
 
 use nilhaven_crypto::Token;
-use nilhaven_crypto::sharing::{FieldElement, Nonce, SumKey};
+use nilhaven_crypto::sharing::{Contribution, Nonce, SumKey};
 use nilhaven_manifest::{MemberSecrets, NodeId};
 use nilhaven_standby::{HolderKind, Holdings};
 use rand::rngs::StdRng;
 
 use super::node::{Context, MemberEvent};
+use crate::consortium::Versions;
 use crate::message::{
     Batch, BatchReply, BatchRequest, MaskedValues, MemberMessage, Outbox, Part, StandbyReply,
     StandbyRequest, Words, derive_standby_digest,
 };
 use crate::node::DroppedWork;
-use crate::tally::encode_level;
+use crate::tally::encode_contribution;
 use crate::time::{MILLISECOND, Micros, Now};
 use crate::timing::QUERY_DEADLINE;
 
@@ -153,12 +154,11 @@ impl Responder {
         }
         let secrets = &version.secrets;
         let tokens = (secrets.sealing_key).unseal_all(&batch.labels, &batch.sealed_tokens);
-        let manifest = &version.consortium.manifest;
         let mut opened = OpenedBatch {
             batch,
             secrets,
             digest: batch.compute_digest(&version.consortium.hash),
-            sum_keys: manifest.derive_sum_keys(&secrets.sealing_key, &batch.labels, &tokens),
+            sum_keys: secrets.sealing_key.derive_sum_keys(&batch.labels, &tokens),
             tokens,
             rng: &mut context.rng,
         };
@@ -168,15 +168,21 @@ impl Responder {
             if !self.levels.look_up_levels(&opened.tokens, &mut levels) {
                 return Err(DeclineCause::StaleStore);
             }
-            let values = (levels.into_iter().zip(&opened.sum_keys))
-                .map(|(level, key)| key.encode_value(encode_level(level)))
+            let key_version = batch.get_flag_key_version(context.member);
+            let key_source = context
+                .versions
+                .get(key_version)
+                .ok_or(DeclineCause::ManifestVersion(key_version))?;
+            let flags = (key_source.secrets.flag_keys).derive_flags(&opened.digest, levels.len());
+            let values = (levels.into_iter().zip(flags).zip(&opened.sum_keys))
+                .map(|((level, flag), &sum_key)| encode_contribution(level, flag, sum_key))
                 .collect();
             replies.push(BatchReply::Scores(
                 opened.mask_values(opened.digest, values),
             ));
         }
         for standby_request in &request.standby_requests {
-            let reply = opened.answer_for_owner(standby_request, &self.holdings);
+            let reply = opened.answer_for_owner(standby_request, &self.holdings, &context.versions);
             replies.push(BatchReply::Standby(standby_request.owner, reply));
         }
         Ok(replies)
@@ -207,24 +213,33 @@ struct OpenedBatch<'a> {
 }
 
 impl OpenedBatch<'_> {
-    fn mask_values(&mut self, digest: [u8; 32], mut values: Vec<FieldElement>) -> MaskedValues {
+    fn mask_values(&mut self, digest: [u8; 32], mut values: Vec<Contribution>) -> MaskedValues {
         let nonce = Nonce::generate(self.rng);
         self.secrets
             .seeds
-            .add_masks(&digest, nonce, &self.batch.labels, &mut values);
+            .mask_contributions(&digest, nonce, &self.batch.labels, &mut values);
         MaskedValues { nonce, values }
     }
 
-    fn answer_for_owner(&mut self, request: &StandbyRequest, holdings: &Holdings) -> StandbyReply {
-        let Some(version) = holdings.get(request.owner, request.version_id) else {
+    fn answer_for_owner(
+        &mut self,
+        request: &StandbyRequest,
+        holdings: &Holdings,
+        versions: &Versions<MemberSecrets>,
+    ) -> StandbyReply {
+        let key_source = versions.get(self.batch.get_flag_key_version(request.owner));
+        let key_hash = key_source.map(|source| source.consortium.hash);
+        let version = holdings.get(request.owner, request.version_id);
+        let Some(version) =
+            version.filter(|version| Some(version.get_flag_key().manifest_hash) == key_hash)
+        else {
             return StandbyReply::UnknownVersion;
         };
-        let get_factor = |index: usize| self.sum_keys[index].get_factor();
-        let encoded = version.encode_words(&self.digest, &self.tokens, get_factor);
+        let encoded = version.encode_answer(&self.digest, &self.tokens, &self.sum_keys);
         match request.part {
-            Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.words).into()),
+            Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.bytes).into()),
             Part::Words => StandbyReply::Words(Words {
-                bytes: encoded.words,
+                bytes: encoded.bytes,
                 negated_blinds: (version.kind() == HolderKind::Key).then(|| {
                     let digest = derive_standby_digest(&self.digest, request.owner);
                     self.mask_values(digest, encoded.negated_blinds)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nilhaven_crypto::Label;
 use nilhaven_crypto::sealing::SealedToken;
-use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_crypto::sharing::{Contribution, Nonce};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, MessageError, packed, require};
@@ -40,8 +40,8 @@ pub struct AuditShares {
     /// See [`Batch::batch_id`].
     pub batch_id: u64,
     /// One share for each of [`AuditRequest::responses`].
-    #[serde(with = "packed::field_elements")]
-    pub mask_shares: Vec<FieldElement>,
+    #[serde(with = "packed::contributions")]
+    pub mask_shares: Vec<Contribution>,
 }
 
 impl AuditRequest {

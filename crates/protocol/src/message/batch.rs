@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use nilhaven_crypto::Label;
 use nilhaven_crypto::sealing::SealedToken;
-use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_crypto::sharing::{Contribution, Nonce};
 use nilhaven_manifest::MemberId;
 use nilhaven_standby::VersionId;
 use serde::{Deserialize, Serialize};
@@ -29,14 +29,32 @@ pub struct Batch {
     /// The sealed token for each label.
     #[serde(with = "packed")]
     pub sealed_tokens: Vec<SealedToken>,
+    /// The members whose holders have the flag keys of another manifest version, in ascending order, with that version.
+    pub flag_key_versions: Vec<(MemberId, u32)>,
 }
 
 impl Batch {
+    /// Returns the manifest version whose flag keys every answer for `member` must use. The digest determines
+    /// it, because the difference of two answers under different keys would show whether the member flags.
+    pub fn get_flag_key_version(&self, member: MemberId) -> u32 {
+        let position = self
+            .flag_key_versions
+            .binary_search_by_key(&member, |entry| entry.0);
+        position.map_or(self.manifest_version, |index| {
+            self.flag_key_versions[index].1
+        })
+    }
+
     /// Computes the digest that keys the masks. Members that were sent different batches compute
     /// different digests, and their masks do not cancel.
     pub fn compute_digest(&self, manifest_hash: &[u8; 32]) -> [u8; 32] {
-        let mut input = Vec::with_capacity(8 + 32 * self.labels.len());
+        let mut input = Vec::with_capacity(16 + 32 * self.labels.len());
         input.extend(self.unix_ms.to_le_bytes());
+        input.extend((self.flag_key_versions.len() as u64).to_le_bytes());
+        for (member, version) in &self.flag_key_versions {
+            input.extend(member.0.to_le_bytes());
+            input.extend(version.to_le_bytes());
+        }
         for (label, sealed_token) in self.labels.iter().zip(&self.sealed_tokens) {
             input.extend_from_slice(&label.0);
             input.extend_from_slice(&sealed_token.0);
@@ -48,6 +66,11 @@ impl Batch {
         require(
             self.labels.len() == self.sealed_tokens.len() && self.labels.len() <= MAX_BATCH_TOKENS,
             "a batch needs one label for each of at most 2048 tokens",
+        )?;
+        require(
+            self.flag_key_versions
+                .is_sorted_by(|left, right| left.0 < right.0),
+            "a batch's flag_key_versions must be strictly ascending by member",
         )?;
         require(
             self.labels.is_sorted_by(|left, right| {
@@ -102,14 +125,14 @@ pub struct MaskedValues {
     /// Fresh for each response.
     pub nonce: Nonce,
     /// The values.
-    #[serde(with = "packed::field_elements")]
-    pub values: Vec<FieldElement>,
+    #[serde(with = "packed::contributions")]
+    pub values: Vec<Contribution>,
 }
 
 /// A holder's encoding of its lookups for a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Words {
-    /// [`nilhaven_standby::HolderKind::get_word_bytes`] bytes for each token.
+    /// [`nilhaven_standby::HolderKind::get_answer_bytes`] bytes for each token.
     #[serde(with = "packed")]
     pub bytes: Vec<u8>,
     /// From a key holder: the values that cancel the blinds in the decoded words.

@@ -3,7 +3,7 @@
 use nilhaven_crypto::MAX_AGGREGATORS;
 use nilhaven_crypto::oprf::Element;
 use nilhaven_crypto::sealing::SealedToken;
-use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_crypto::sharing::Contribution;
 use serde::{Deserialize, Serialize};
 
 use super::{BatchReply, BatchRequest, MessageError, packed, require};
@@ -51,7 +51,7 @@ pub enum MemberMessage {
     },
     /// Precedes the first ping on a link.
     Witness(Witness),
-    /// A query that the receiver coordinated has opened to an impossible sum. It starts audits.
+    /// A query that the receiver coordinated has opened to an impossible or tampered sum. It starts audits.
     InvalidSum,
 }
 
@@ -260,7 +260,10 @@ pub struct QueryShares {
     /// See [`super::Accept::proposed_at_ms`]. The gateway learns from it how long hops 6 and 7 take.
     pub proposed_at_ms: u16,
     /// A Shamir share of each identifier's sum; empty in a refusal.
-    pub shares: PerIdentifier<FieldElement>,
+    #[serde(with = "packed::contributions")]
+    pub shares: PerIdentifier<Contribution>,
+    /// False for a value that an earlier release stored. Its flags open to 0, and it may be unauthenticated.
+    pub has_flags: bool,
 }
 
 impl Submit {

@@ -32,7 +32,7 @@ const MANIFEST_TAG: u8 = 4;
 const MANIFEST_HASH_TAG: u8 = 2;
 
 const _: () = assert!(
-    (nilhaven_standby::HolderKind::Key.get_word_bytes() + 5) * MAX_BATCH_TOKENS
+    (nilhaven_standby::HolderKind::Key.get_answer_bytes() + 9) * MAX_BATCH_TOKENS
         < MAX_MEMBER_MESSAGE_BYTES
 );
 const _: () = assert!(MAX_MEMBER_NODES as u32 <= NodeBits::BITS);

@@ -1,7 +1,7 @@
 //! Serializes a vector of fixed-width values as one byte string, which is copied in bulk. Serde's
 //! default visits every byte of an array separately.
 
-use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_crypto::sharing::{Contribution, FieldElement};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
@@ -25,22 +25,30 @@ fn cast_bytes<T: FromBytes + Immutable + Unaligned, E: de::Error>(bytes: &[u8]) 
     })
 }
 
-/// For field elements, which are range-checked.
-pub mod field_elements {
+/// For contributions, whose field elements are range-checked.
+pub mod contributions {
     use super::*;
 
     pub use super::serialize;
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(
+    pub fn deserialize<'de, D: Deserializer<'de>, C: FromIterator<Contribution>>(
         deserializer: D,
-    ) -> Result<Vec<FieldElement>, D::Error> {
-        let encoded: &[[u8; 4]] = cast_bytes(Deserialize::deserialize(deserializer)?)?;
+    ) -> Result<C, D::Error> {
+        let encoded: &[[[u8; 4]; 2]] = cast_bytes(Deserialize::deserialize(deserializer)?)?;
         // Neither loop exits early, so both are vectorized.
-        let values = encoded.iter().map(|bytes| u32::from_le_bytes(*bytes));
-        if values.clone().max() >= Some(FieldElement::MODULUS) {
+        let values = encoded
+            .as_flattened()
+            .iter()
+            .map(|bytes| u32::from_le_bytes(*bytes));
+        if values.max() >= Some(FieldElement::MODULUS) {
             return Err(de::Error::custom("field element is not below 2^31 - 1"));
         }
-        Ok(values.map(FieldElement::new).collect())
+        let pairs = encoded
+            .iter()
+            .map(|pair| pair.map(|bytes| FieldElement::new(u32::from_le_bytes(bytes))));
+        Ok(pairs
+            .map(|[tally, flag]| Contribution { tally, flag })
+            .collect())
     }
 }
 
@@ -81,7 +89,7 @@ mod tests {
     #[derive(Debug, PartialEq, Deserialize)]
     struct Vectors(
         #[serde(with = "super")] Vec<Label>,
-        #[serde(with = "field_elements")] Vec<FieldElement>,
+        #[serde(with = "contributions")] Vec<Contribution>,
     );
 
     fn decode_vectors(label_bytes: usize, values: &[u32]) -> Option<Vectors> {
@@ -96,12 +104,16 @@ mod tests {
     #[test]
     fn partial_values_and_unreduced_field_elements_are_rejected() {
         let largest = FieldElement::MODULUS - 1;
-        let elements = [1, largest].map(FieldElement::new);
+        let [tally, flag] = [1, largest].map(FieldElement::new);
         assert_eq!(
             decode_vectors(16, &[1, largest]),
-            Some(Vectors(vec![Label([7; 16])], elements.into()))
+            Some(Vectors(
+                vec![Label([7; 16])],
+                vec![Contribution { tally, flag }]
+            ))
         );
         assert_eq!(decode_vectors(0, &[]), Some(Vectors(vec![], vec![])));
+        assert_eq!(decode_vectors(16, &[1]), None);
         assert_eq!(decode_vectors(17, &[1, 2]), None);
         assert_eq!(decode_vectors(16, &[1, 2, largest + 1, 3]), None);
         assert_eq!(decode_vectors(16, &[1, u32::MAX]), None);

@@ -306,10 +306,16 @@ fn validate_value(basis: &Basis, entries: &[Entry]) -> Result<(), MessageError> 
             1..=MAX_IDENTIFIERS
         }
     };
+    let element_count = basis
+        .scoring
+        .as_ref()
+        .map_or(1, |scoring| scoring.format.count_elements());
+    let mut lengths = entries.iter().map(|entry| entry.masked_sums.len());
     require(
-        entries
-            .iter()
-            .all(|entry| identifier_counts.contains(&entry.masked_sums.len())),
+        lengths.all(|length| {
+            length.is_multiple_of(element_count)
+                && identifier_counts.contains(&(length / element_count))
+        }),
         "a value needs 1 to 8 sums, and a refusal none",
     )
 }

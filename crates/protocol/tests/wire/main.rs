@@ -189,7 +189,7 @@ fn counts_are_accepted_exactly_up_to_their_limits() {
         );
         accept.proposal.entries[0]
             .masked_sums
-            .resize(count, Default::default());
+            .resize(2 * count, Default::default());
         assert_eq!(
             find_cause(AcceptorMessage::Accept(accept.into())).is_empty(),
             is_valid
@@ -227,6 +227,16 @@ fn an_inconsistent_message_is_refused_with_its_cause() {
     assert!(find_cause(CoordinatorMessage::Handoff(foreign_gateway)).contains("gateway"));
     foreign_successor.queries[0].submit.successors[0] = 16;
     assert!(find_cause(CoordinatorMessage::Handoff(foreign_successor)).contains("successors"));
+
+    let mut batch = create_batch();
+    batch.flag_key_versions.push((MemberId(4), 1));
+    assert!(find_cause(wrap_batch(batch)).contains("flag_key_versions"));
+
+    let mut accept = create_accept();
+    accept.proposal.entries[0]
+        .masked_sums
+        .push(Default::default());
+    assert!(find_cause(AcceptorMessage::Accept(accept.into())).contains("1 to 8 sums"));
 
     let mut promise = create_promise();
     promise.exceptions.reverse();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use nilhaven_crypto::Label;
 use nilhaven_crypto::sealing::SealedToken;
-use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_crypto::sharing::{Contribution, FieldElement, Nonce};
 use nilhaven_manifest::{MemberId, Verdict};
 use nilhaven_protocol::decision_store::BucketDigest;
 use nilhaven_protocol::member::{Outcome, Query};
@@ -13,7 +13,7 @@ use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
 use nilhaven_protocol::tally::Tally;
 use nilhaven_protocol::time::Now;
 use nilhaven_protocol::value::{
-    Accepted, Ballot, Basis, Cover, Entry, MemberCounts, Proposal, Scoring,
+    Accepted, Ballot, Basis, Cover, Entry, MemberCounts, Proposal, Scoring, SumFormat,
 };
 use nilhaven_standby::VersionId;
 use smallvec::smallvec;
@@ -37,6 +37,13 @@ const NOW: Now = Now {
     monotonic: 5_000_000,
     unix_ms: 1_800_000_000_000,
 };
+
+fn create_contribution(value: u32) -> Contribution {
+    Contribution {
+        tally: FieldElement::new(value),
+        flag: FieldElement::new(value + 1),
+    }
+}
 
 pub fn create_submit() -> Submit {
     Submit {
@@ -71,6 +78,7 @@ pub fn create_batch() -> Batch {
         unix_ms: NOW.unix_ms,
         labels: vec![Label([0x55; 16]), Label([0x56; 16])],
         sealed_tokens: vec![SealedToken([0x33; 16]), SealedToken([0x34; 16])],
+        flag_key_versions: vec![(MemberId(4), 2)],
     }
 }
 
@@ -110,12 +118,12 @@ pub fn create_accept() -> Accept {
             key_holder_index: 9,
             nonce: Nonce([0x79; 8]),
         }],
-        is_version_1: false,
+        format: SumFormat::WithFlags,
     };
     let entry = Entry {
         key: KEY,
         fingerprint: FINGERPRINT,
-        masked_sums: smallvec![FieldElement::new(0x0102_0304)],
+        masked_sums: smallvec![FieldElement::new(0x0102_0304), FieldElement::new(5)],
     };
     Accept {
         proposal: Proposal {
@@ -176,7 +184,7 @@ pub fn wrap_reply(reply: RecoveryReply) -> AcceptorMessage {
 fn list_member_messages() -> Vec<MemberMessage> {
     let masked_values = MaskedValues {
         nonce: Nonce([0x77; 8]),
-        values: [1, 2].map(FieldElement::new).into(),
+        values: [1, 3].map(create_contribution).into(),
     };
     let words = Words {
         bytes: vec![0xaa; 3],
@@ -270,7 +278,8 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         manifest_version: 3,
         counts: Some(COUNTS),
         proposed_at_ms: 700,
-        shares: smallvec![FieldElement::new(5)],
+        shares: smallvec![create_contribution(5)],
+        has_flags: true,
     };
     let mut messages = vec![
         AggregatorMessage::Status(status),
@@ -319,7 +328,7 @@ fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
         CoordinatorMessage::AuditRequest(create_audit_request()),
         CoordinatorMessage::AuditShares(AuditShares {
             batch_id: 9,
-            mask_shares: vec![FieldElement::new(7); 2],
+            mask_shares: vec![create_contribution(7); 2],
         }),
     ]
 }

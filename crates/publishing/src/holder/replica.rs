@@ -47,6 +47,7 @@ impl Version {
         HeldVersion::new(
             VersionId(id.0),
             seed,
+            self.metadata.flag_key.clone(),
             slots.into(),
             self.payload.part.clone(),
         )

@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub member: MemberId,
     pub topology: Arc<Topology>,
     pub authenticator: Arc<dyn Authenticator>,
+    /// The source of the member's flag keys.
+    pub secret_key: EncryptionSecretKey,
     pub witness_key: WitnessKey,
     /// Whether this member is known to have signed a minimum. Before its first, there is nothing to withdraw.
     pub has_minimum: bool,
@@ -111,6 +113,7 @@ impl StandbyMember {
             relays: Relays::new((member.0 % u16::from(topology.aggregator_count)) as u8),
             topology,
             authenticator,
+            secret_key: secret_key.clone(),
             witness_key: WitnessKey::new(&secret_key),
             has_minimum: false,
             relay_epochs: RelayEpochs::default(),

@@ -11,8 +11,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use nilhaven_crypto::sharing::FlagKeys;
 use nilhaven_manifest::MemberId;
-use nilhaven_standby::{HolderKind, Parts, VersionSeed, build_delta};
+use nilhaven_standby::{HeldFlagKey, HolderKind, Parts, VersionId, VersionSeed, build_delta};
 use rand::RngExt;
 
 use crate::coverage::Uncovered;
@@ -304,7 +305,9 @@ impl Publisher {
         context: &mut Context,
         now: Micros,
     ) {
-        let id = PayloadId(context.rng.random());
+        let topology = &context.topology;
+        let id = PayloadId(VersionId::generate(topology.manifest_version, &mut context.rng).0);
+        let flag_keys = FlagKeys::derive(&context.secret_key, &topology.manifest_hash);
         let seed = VersionSeed::generate(&mut context.rng);
         let (session, sequence) = (self.session, self.next_sequence);
         self.next_sequence += 1;
@@ -312,6 +315,7 @@ impl Publisher {
             let metadata = Metadata::Version(VersionMetadata {
                 stamp: Stamp { session, sequence },
                 seed: seed.clone(),
+                flag_key: HeldFlagKey::new(&flag_keys, topology.manifest_hash, kind),
                 shards: self.shards.list_references(kind),
             });
             let payload = (self.sealers.get(kind)).seal_payload(id, &metadata, delta.get(kind));

@@ -8,6 +8,7 @@ use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_protocol::member::{Identifier, Outcome, Query};
 use nilhaven_protocol::message::{Allowance, Rejection};
 use nilhaven_protocol::query::QueryId;
+use nilhaven_protocol::tally::Tally;
 use nilhaven_protocol::time::Micros;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -134,11 +135,7 @@ impl Node {
                 min_responders,
                 identifiers: identifiers
                     .iter()
-                    .map(|&(tally, verdict)| IdentifierResult {
-                        verdict,
-                        score_sum: tally.score_sum,
-                        flagged_by: tally.flagged_by,
-                    })
+                    .map(|&(tally, verdict)| convert_tally(tally, verdict))
                     .collect(),
             }),
             Outcome::TooFewResponders { min_responders } => Ok(QueryOutcome::Refusal {
@@ -172,4 +169,21 @@ impl Node {
 
 fn convert_identifier(identifier: &NormalizedIdentifier) -> Identifier {
     identifier.as_bytes().into()
+}
+
+/// Also logs and counts a tampered `tally`.
+fn convert_tally(tally: Tally, verdict: nilhaven_manifest::Verdict) -> IdentifierResult {
+    let is_tampered = tally.is_tampered(verdict);
+    if is_tampered {
+        tracing::error!(
+            "an opened sum is 0 although it has a flag: a member has falsified its value"
+        );
+        metrics::counter!(INVALID_VALUE_METRIC).increment(1);
+    }
+    IdentifierResult {
+        verdict,
+        score_sum: tally.score_sum,
+        flagged_by: tally.flagged_by,
+        is_tampered,
+    }
 }

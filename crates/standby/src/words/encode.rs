@@ -12,7 +12,7 @@ use super::{
     locate_corrections, locate_slots,
 };
 use crate::HolderKind;
-use crate::codes::{BIT_WEIGHTS, Layer, MAX_CODE_BITS, reduce_to_field, sum_selected};
+use crate::codes::{Factors, Layer, MAX_CODE_BITS, reduce_to_field, sum_selected};
 
 /// The tokens whose AES blocks are encrypted together. It keeps them in the L1 cache, and their
 /// count a multiple of the 64 that the widest AES backend pipelines.
@@ -26,11 +26,11 @@ type Header = [[u8; 16]; HEADER_BLOCKS];
 type SlotBlocks = [[[u8; 16]; 2]; SLOT_COUNT];
 
 /// Encodes the shard's and the delta's output for each token. See [`crate::HeldVersion::encode_words`].
-pub(crate) fn encode_outputs(
+pub(crate) fn encode_outputs<F: Into<Factors>>(
     kind: HolderKind,
     batch_key: [u8; 16],
     outputs: &[[u64; 2]],
-    get_factor: impl Fn(usize) -> FieldElement,
+    get_factors: impl Fn(usize) -> F,
 ) -> EncodedWords {
     let cipher = Aes128Enc::new(&batch_key.into());
     let encrypt_blocks =
@@ -63,9 +63,9 @@ pub(crate) fn encode_outputs(
             match kind {
                 HolderKind::Table => lookup.write_table_words(header, slots, bytes),
                 HolderKind::Key => {
-                    let factor = get_factor(lookup.position);
+                    let factors = get_factors(lookup.position).into();
                     negated_blinds[lookup.position] -=
-                        lookup.write_key_words(header, slots, factor, bytes)
+                        lookup.write_key_words(header, slots, factors, bytes)
                 }
             }
         }
@@ -138,18 +138,18 @@ impl Lookup {
         self,
         header: &Header,
         slots: &SlotBlocks,
-        factor: FieldElement,
+        factors: Factors,
         bytes: &mut [u8],
     ) -> FieldElement {
         let shared = SharedRandomness::read(header);
         // On a hit, the code is this share XOR the table holder's selection.
         let code_share = self.layer.truncate_code(self.output ^ shared.code_mask);
-        let blind = shared.offset - factor * self.layer.compute_value(code_share);
+        let blind = shared.offset - factors.evaluate_code(self.layer, code_share);
         let corrections = from_fn(|bit| {
             // Complementing all 31 bits negates a field element.
             let sign_mask = (code_share >> bit & 1) as u32 * FieldElement::MODULUS;
             shared.correction_pads[bit]
-                + factor * FieldElement::new(BIT_WEIGHTS[bit].value() ^ sign_mask)
+                + FieldElement::new(factors.weigh_bit(bit).value() ^ sign_mask)
         });
         let selection = self.layer.truncate_code(shared.miss_selection);
         let codeword = encode_slot(blind - sum_selected(&corrections, selection), selection);

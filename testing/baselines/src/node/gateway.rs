@@ -222,6 +222,7 @@ impl Gateway {
                     verdict: self.policy.classify(score_sum, flagged_by),
                     score_sum,
                     flagged_by,
+                    is_tampered: false,
                 },
             )
             .collect();

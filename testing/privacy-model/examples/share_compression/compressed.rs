@@ -1,12 +1,12 @@
-//! The production scheme: one masked value per member, and mask shares derived from seeds.
+//! The production scheme without its flags: one masked value per member, and mask shares derived from seeds.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
 use nilhaven_crypto::sharing::{AggregatorSeeds, FieldElement, MaskHalf, MemberSeeds, Nonce};
 use nilhaven_decisions::format::{Record, encode_frame};
-use nilhaven_protocol::message::{MaskedValues, NodeBits};
-use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal, Scoring};
+use nilhaven_protocol::message::NodeBits;
+use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal, Scoring, SumFormat};
 use rand::rngs::StdRng;
 
 use crate::{AGGREGATOR_COUNT, Batch, Cost, IDENTIFIERS_PER_QUERY, measure_time};
@@ -58,14 +58,7 @@ impl Seeds {
                     &batch.labels,
                     &mut masked_values,
                 );
-                postcard::to_vec(&(
-                    BATCH_ID,
-                    MaskedValues {
-                        nonce,
-                        values: masked_values,
-                    },
-                ))
-                .unwrap()
+                postcard::to_vec(&(BATCH_ID, nonce, masked_values)).unwrap()
             };
             batch.answered.iter().map(encode_response).collect()
         });
@@ -103,16 +96,17 @@ impl Seeds {
 fn encode_accept(batch: &Batch<'_>, responses: &[Vec<u8>]) -> Vec<u8> {
     let mut nonces = Vec::with_capacity(responses.len());
     let sums = batch.add_members(|position, _, values| {
-        let (_, scores): (u64, MaskedValues) = postcard::from_bytes(&responses[position]).unwrap();
-        values.copy_from_slice(&scores.values);
-        nonces.push(scores.nonce);
+        let (_, nonce, masked_values): (u64, Nonce, Vec<FieldElement>) =
+            postcard::from_bytes(&responses[position]).unwrap();
+        values.copy_from_slice(&masked_values);
+        nonces.push(nonce);
     });
     let scoring = Scoring {
         digest: batch.digest,
         answered: batch.answered.clone(),
         nonces,
         covers: Vec::new(),
-        is_version_1: false,
+        format: SumFormat::TalliesOnly,
     };
     let entries = (batch.queries.iter().zip(sums.chunks(IDENTIFIERS_PER_QUERY))).map(
         |(&(key, fingerprint), sums)| Entry {

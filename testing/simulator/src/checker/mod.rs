@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools as _;
-use nilhaven_crypto::sharing::{FieldElement, Nonce, SumKey, reconstruct};
+use nilhaven_crypto::sharing::{Contribution, Nonce, SumKey, reconstruct_contribution};
 use nilhaven_manifest::{Manifest, MemberId, NodeId};
 use nilhaven_protocol::member::{AggregatorAddress, Outcome};
 use nilhaven_protocol::message::QueryShares;
@@ -143,7 +143,7 @@ impl std::ops::AddAssign for Statistics {
 }
 
 /// An aggregator's number and its share of each sum.
-type Vote = (u8, PerIdentifier<FieldElement>);
+type Vote = (u8, PerIdentifier<Contribution>);
 
 /// The member counts and the sums of a value that is not a refusal.
 type Sums = (MemberCounts, PerIdentifier<Tally>);
@@ -292,9 +292,15 @@ impl Checker {
                     None => self.statistics.refusal_count += 1,
                 }
                 register.values.push(Value {
-                    sum_keys: Request::from_entry(entry).map_or_else(Vec::new, |request| {
-                        request.derive_sum_keys(&self.fixture, basis.manifest_version)
-                    }),
+                    sum_keys: Request::from_entry(entry)
+                        .zip(basis.scoring.as_ref())
+                        .map_or_else(Vec::new, |(request, scoring)| {
+                            request.derive_sum_keys(
+                                &self.fixture,
+                                basis.manifest_version,
+                                scoring.format,
+                            )
+                        }),
                     expected: compute_sums(&self.fixture, &self.responses, basis, entry),
                     basis: basis.clone(),
                     entry: entry.clone(),
@@ -421,7 +427,7 @@ fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
 fn opens_to(votes: &[&Vote], sum_keys: &[SumKey], (counts, tallies): &Sums) -> bool {
     tallies.iter().enumerate().all(|(position, tally)| {
         let points = votes.iter().map(|vote| (vote.0, vote.1[position]));
-        let sum = sum_keys[position].decode_sum(reconstruct(&points.collect_vec()), counts.live);
+        let sum = sum_keys[position].decode_sum(reconstruct_contribution(points), counts.live);
         Tally::decode(sum, usize::MAX) == Some(*tally)
     })
 }

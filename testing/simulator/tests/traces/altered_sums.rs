@@ -1,4 +1,4 @@
-//! One aggregator alters a query's tokens, sums or shares. Under a manifest without `authenticates_sums`, each
+//! One aggregator alters a query's tokens, sums or shares. Without the sum keys, each
 //! of these gives a complete verdict with a wrong sum.
 
 use std::cell::RefCell;
@@ -11,7 +11,7 @@ use nilhaven_protocol::tally::encode_level;
 use nilhaven_simulator::Fixture;
 
 use crate::covering::*;
-use crate::known_issues::{assert_no_wrong_verdict, encode_tally, query_tally, run_query};
+use crate::known_issues::{encode_tally, query_tally, run_query};
 use crate::*;
 
 fn add_to_masked_sums(cluster: &mut Cluster, offset: FieldElement) {
@@ -40,14 +40,13 @@ fn a_corrupted_token_gives_no_verdict() {
 }
 
 #[test]
-#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
-fn known_issue_a_coordinator_replaces_a_token_without_authenticated_sums() {
+fn a_corrupted_token_gives_no_verdict_under_a_manifest_of_release_0_4() {
     let fixture = Fixture::load_unauthenticated(start_system(1).fixture.scenario);
     let mut cluster = Cluster::from_fixture(fixture, 1);
     cluster.run_for(5 * SECOND);
-    let expected = query_tally(&mut cluster);
+    query_tally(&mut cluster);
     corrupt_tokens(&mut cluster);
-    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+    assert_eq!(run_query(&mut cluster), Outcome::InvalidValue);
 }
 
 #[test]
@@ -100,7 +99,7 @@ fn an_altered_share_gives_no_verdict() {
         if frame.sender == A[1]
             && let Message::Aggregator(AggregatorMessage::Shares(vote)) = &mut frame.message
         {
-            vote.shares[0] += sum;
+            vote.shares[0].tally += sum;
         }
     });
     assert_eq!(run_query(&mut cluster), Outcome::InvalidValue);

@@ -44,7 +44,7 @@ fn false_reports_and_one_aggregators_false_shares_exclude_nobody() {
             && let Message::Coordinator(CoordinatorMessage::AuditShares(shares)) =
                 &mut frame.message
         {
-            shares.mask_shares[0] += FieldElement::ONE;
+            shares.mask_shares[0].tally += FieldElement::ONE;
             counter.set(counter.get() + 1);
         }
     });

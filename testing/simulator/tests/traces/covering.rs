@@ -8,7 +8,9 @@ use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{Accept, BatchReply, MemberMessage, StandbyReply};
 use nilhaven_protocol::tally::{Tally, encode_level};
 use nilhaven_protocol::timing::QUERY_DEADLINE;
-use nilhaven_protocol::value::{Ballot, Basis, Cover, Entry, MemberCounts, Proposal, Scoring};
+use nilhaven_protocol::value::{
+    Ballot, Basis, Cover, Entry, MemberCounts, Proposal, Scoring, SumFormat,
+};
 use nilhaven_simulator::DiskFault::{ProcessKilled, Replaced};
 
 use crate::*;
@@ -378,7 +380,7 @@ fn create_scoring() -> Scoring {
         answered: (1..7).collect(),
         nonces: vec![Nonce::default(); 6],
         covers: Vec::new(),
-        is_version_1: false,
+        format: SumFormat::TalliesOnly,
     }
 }
 
@@ -445,15 +447,16 @@ fn a_retry_opens_a_version_1_value_with_its_fresh_levels() {
     let mut cluster = start_system(1);
     let request = Request::new(6, cluster.get_unix_ms(), 0);
     let scoring = Scoring {
-        is_version_1: true,
+        format: SumFormat::Version1,
         ..create_scoring()
     };
     let labels = request
         .key
         .derive_labels(&request.compute_fingerprint(), 1, 1);
-    let sum_key = request.derive_sum_keys(&cluster.fixture, 1)[0];
+    let sum_key = request.derive_sum_keys(&cluster.fixture, 1, scoring.format)[0];
+    let encode_value = |value| sum_key.encode_contribution(value, FieldElement::ZERO).tally;
     // The member that does not count has no offset.
-    let mut masked_sum = -sum_key.encode_value(FieldElement::ZERO);
+    let mut masked_sum = -encode_value(FieldElement::ZERO);
     for (member_index, level) in (1..7).zip([3, 0, 4, 1, 0, 2]) {
         let half = if member_index == 1 {
             MaskHalf::Second
@@ -474,7 +477,7 @@ fn a_retry_opens_a_version_1_value_with_its_fresh_levels() {
             );
             (aggregator, shares[0])
         });
-        masked_sum += sum_key.encode_value(encode_level(level)) + reconstruct(&mask_shares);
+        masked_sum += encode_value(encode_level(level)) + reconstruct(&mask_shares);
     }
     send_accept(&mut cluster, request, scoring, masked_sum);
     let expected = (

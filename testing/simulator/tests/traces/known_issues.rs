@@ -5,6 +5,7 @@ use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{BatchReply, MemberMessage, StandbyReply};
 use nilhaven_protocol::tally::Tally;
+use nilhaven_protocol::value::SumFormat;
 
 use crate::covering::*;
 use crate::*;
@@ -29,9 +30,9 @@ pub fn encode_tally(tally: Tally) -> FieldElement {
 
 /// Returns a request like that of [`run_query`], and the part of its sum that encodes `tally`. Any member can
 /// derive that from the batch.
-fn create_request_with_offset(cluster: &Cluster, tally: Tally) -> (Request, FieldElement) {
+pub fn create_request_with_offset(cluster: &Cluster, tally: Tally) -> (Request, FieldElement) {
     let request = Request::new(QUERIER, cluster.get_unix_ms(), 0);
-    let factor = request.derive_sum_keys(&cluster.fixture, 1)[0].get_factor();
+    let factor = request.derive_sum_keys(&cluster.fixture, 1, SumFormat::WithFlags)[0].get_factor();
     (request, factor * encode_tally(tally))
 }
 
@@ -65,13 +66,16 @@ pub fn alter_scores(cluster: &mut Cluster, offset: FieldElement) {
                 ..
             }) = &mut frame.message
         {
-            scores.values.iter_mut().for_each(|value| *value -= offset);
+            scores
+                .values
+                .iter_mut()
+                .for_each(|value| value.tally -= offset);
         }
     });
 }
 
 /// Has one key holder of [`OWNER`] subtract `offset` from each of its blinds, and the others give no answer.
-fn alter_blinds(cluster: &mut Cluster, offset: FieldElement) {
+pub fn alter_blinds(cluster: &mut Cluster, offset: FieldElement) {
     let mut other_holders = get_holders(cluster).key;
     let position = (other_holders.iter()).position(|&index| index != usize::from(QUERIER));
     let faulty_index = other_holders.remove(position.unwrap());
@@ -84,17 +88,23 @@ fn alter_blinds(cluster: &mut Cluster, offset: FieldElement) {
             }) = &mut frame.message
         {
             let blinds = &mut words.negated_blinds.as_mut().unwrap().values;
-            blinds.iter_mut().for_each(|blind| *blind -= offset);
+            blinds.iter_mut().for_each(|blind| blind.tally -= offset);
         }
     });
 }
 
 #[test]
-#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
-fn known_issue_a_member_cancels_the_flags_of_others() {
+#[should_panic(expected = "a complete verdict has [Tally { score_sum: 1, flagged_by: 1 }]")]
+fn known_issue_a_member_lowers_a_tally_to_one_flag() {
     let mut cluster = start_system(1);
     let expected = query_tally(&mut cluster);
-    let (request, offset) = create_request_with_offset(&cluster, expected);
+    let (request, offset) = create_request_with_offset(
+        &cluster,
+        Tally {
+            score_sum: expected.score_sum - 1,
+            flagged_by: expected.flagged_by - 1,
+        },
+    );
     alter_scores(&mut cluster, offset);
     assert_no_wrong_verdict(run_request(&mut cluster, request), expected);
 }
@@ -115,17 +125,6 @@ fn known_issue_a_coordinator_decides_a_query_id_for_another_request() {
         outcome != Outcome::Conflict,
         "a new query ID gets a conflict"
     );
-}
-
-#[test]
-#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
-fn known_issue_the_only_key_holder_that_answers_removes_flags() {
-    let mut cluster = start_system(1);
-    let expected = query_tally(&mut cluster);
-    kill_member(&mut cluster, OWNER);
-    let (request, offset) = create_request_with_offset(&cluster, expected);
-    alter_blinds(&mut cluster, offset);
-    assert_no_wrong_verdict(run_request(&mut cluster, request), expected);
 }
 
 #[test]

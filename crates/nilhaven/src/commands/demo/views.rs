@@ -93,7 +93,7 @@ pub async fn print_views(
         {
             masked_scores.insert(
                 get_organization_name(file, *sender),
-                scores.values[position].value(),
+                scores.values[position].tally.value(),
             );
         }
     }
@@ -198,7 +198,7 @@ fn print_querier_view(
     for (sender, message) in read_messages(gateway, Direction::Received)? {
         if let Message::Aggregator(AggregatorMessage::Shares(entry)) = message
             && Uuid::from_bytes(entry.query_id.0) == query_id
-            && let Some(share) = entry.shares.first()
+            && let Some(share) = entry.shares.first().map(|share| share.tally)
         {
             shares.insert(get_organization_name(file, sender), share.value());
         }

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use nilhaven_cluster::NodeInfo;
-use nilhaven_crypto::sharing::{FieldElement, Nonce, SumKey};
+use nilhaven_crypto::sharing::{Contribution, FieldElement, Nonce, SumKey};
 use nilhaven_crypto::{Label, Token};
 use nilhaven_decisions::format::{FrameParser, Record, decode_header};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::message::*;
 use nilhaven_protocol::query::QueryId;
-use nilhaven_standby::{HeldVersion, HolderKind, VersionId, decode_words};
+use nilhaven_standby::{HeldVersion, HolderKind, VersionId, decode_answers};
 use nilhaven_transport::capture::{CapturedFrame, Direction};
 
 use super::{
@@ -80,10 +80,27 @@ fn assert_independent(view: &Samples, control: &Samples) {
 }
 
 /// Returns `value` both as it is and decoded, since masks must also hide it from whoever has the sealing key.
-fn create_sample(value: FieldElement, sum_key: SumKey, live_count: u16) -> Vec<u8> {
-    [value, sum_key.decode_sum(value, live_count)]
-        .map(FieldElement::to_bytes)
-        .concat()
+fn create_sample(value: Contribution, sum_key: SumKey, live_count: u16) -> Vec<u8> {
+    [
+        value.tally,
+        value.flag,
+        sum_key.decode_sum(value, live_count),
+    ]
+    .map(FieldElement::to_bytes)
+    .concat()
+}
+
+/// Returns the bytes of token `slot` in `answer`. The two sets of words are interleaved, so that both kinds' slots align.
+fn gather_token_bytes(kind: HolderKind, answer: &[u8], slot: usize) -> Vec<u8> {
+    let (token_count, word_bytes) = (
+        answer.len() / kind.get_answer_bytes(),
+        kind.get_word_bytes(),
+    );
+    let element_bytes = kind.get_answer_bytes() - 2 * word_bytes;
+    let words = (slot * word_bytes..(slot + 1) * word_bytes)
+        .flat_map(|index| [answer[index], answer[token_count * word_bytes + index]]);
+    let elements = &answer[2 * token_count * word_bytes + slot * element_bytes..][..element_bytes];
+    words.chain(elements.iter().copied()).collect()
 }
 
 /// A run in which the owner reported devices, which were then queried while it was live and covered.
@@ -163,16 +180,16 @@ impl CapturedRun {
         member_index: usize,
         (digest, nonce): ([u8; 32], Nonce),
         labels: &[Label],
-        values: &mut [FieldElement],
+        values: &mut [Contribution],
     ) {
-        let mut masks = vec![FieldElement::ZERO; values.len()];
+        let mut masks = vec![Contribution::default(); values.len()];
         self.secrets[member_index]
             .seeds
-            .add_masks(&digest, nonce, labels, &mut masks);
+            .mask_contributions(&digest, nonce, labels, &mut masks);
         values
             .iter_mut()
             .zip(masks)
-            .for_each(|(value, mask)| *value -= mask);
+            .for_each(|(value, mask)| *value = *value - mask);
     }
 
     /// Returns the batches of all coordinators, which together see more than one of them does.
@@ -266,7 +283,7 @@ impl CapturedRun {
             else {
                 continue;
             };
-            let decoded = decode_words(table_words, key_words);
+            let decoded = decode_answers(table_words, key_words);
             let mut negated_blinds = blinds.values.clone();
             let mask_input = (derive_standby_digest(&digest, OWNER), blinds.nonce);
             self.remove_masks(
@@ -275,10 +292,9 @@ impl CapturedRun {
                 &batch.labels,
                 &mut negated_blinds,
             );
-            let words = table_words
-                .chunks(HolderKind::Table.get_word_bytes())
-                .zip(key_words.chunks(HolderKind::Key.get_word_bytes()));
-            for ((slot, level), (table, key)) in levels.zip(words) {
+            for (slot, level) in levels {
+                let table = &gather_token_bytes(HolderKind::Table, table_words, slot)[..];
+                let key = &gather_token_bytes(HolderKind::Key, key_words, slot)[..];
                 let Some(blinded) = decoded[slot] else {
                     continue;
                 };
@@ -324,7 +340,8 @@ impl CapturedRun {
                     proposal.basis.manifest_version,
                     GROUP_SIZE,
                 );
-                let mut sums = entry.masked_sums.clone();
+                let masked_sums = entry.list_sums(scoring.format);
+                let mut sums = masked_sums.clone();
                 for (member_index, &nonce) in scoring.answered.iter().zip(&scoring.nonces) {
                     self.remove_masks(member_index, (scoring.digest, nonce), &labels, &mut sums);
                 }
@@ -341,7 +358,7 @@ impl CapturedRun {
                 let live_count = scoring.nonces.len() as u16;
                 for (index, label) in labels.iter().enumerate() {
                     let key = sum_keys[&label.0];
-                    stored.0[level].push(create_sample(entry.masked_sums[index], key, live_count));
+                    stored.0[level].push(create_sample(masked_sums[index], key, live_count));
                     let sum = key.decode_sum(sums[index], live_count);
                     control.0[level].push(sum.to_bytes().into());
                 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use nilhaven_config::MemberConfig;
 use nilhaven_crypto::Token;
-use nilhaven_crypto::sharing::{FieldElement, Nonce, reconstruct};
+use nilhaven_crypto::sharing::{Contribution, FieldElement, Nonce, reconstruct_contribution};
 use nilhaven_manifest::{MemberSecrets, NodeId};
 use nilhaven_protocol::message::*;
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
@@ -156,7 +156,7 @@ impl<'a> MockHolder<'a> {
                         .shares
                         .iter()
                         .map(|(aggregator, vote)| (*aggregator, vote.shares[index]));
-                    sum_keys[index].decode_sum(reconstruct(&Vec::from_iter(points)), live_count)
+                    sum_keys[index].decode_sum(reconstruct_contribution(points), live_count)
                 };
                 return Some((0..tokens.len()).map(open_sum).collect());
             }
@@ -246,18 +246,22 @@ impl<'a> MockHolder<'a> {
             .unseal_all(&batch.labels, &batch.sealed_tokens);
         let manifest = self.cluster.processes.get_prepared().manifest.manifest();
         let sum_keys = manifest.derive_sum_keys(&self.secrets.sealing_key, &batch.labels, &tokens);
-        let mask_values = |digest, mut values: Vec<FieldElement>| {
+        let mask_values = |digest, mut values: Vec<Contribution>| {
             let nonce = Nonce(rand::random());
             self.secrets
                 .seeds
-                .add_masks(&digest, nonce, &batch.labels, &mut values);
+                .mask_contributions(&digest, nonce, &batch.labels, &mut values);
             MaskedValues { nonce, values }
         };
         let mut replies = Vec::new();
         if request.needs_scores {
             replies.push(BatchReply::Scores(mask_values(
                 digest,
-                Vec::from_iter(sum_keys.iter().map(|key| key.encode_value(self.value))),
+                Vec::from_iter(
+                    sum_keys
+                        .iter()
+                        .map(|key| key.encode_contribution(self.value, FieldElement::ZERO)),
+                ),
             )));
         }
         for &StandbyRequest {
@@ -279,12 +283,11 @@ impl<'a> MockHolder<'a> {
                 |version| {
                     let unreported = vec![Token([0; 16]); tokens.len()];
                     let tokens = if is_altered { &unreported } else { &tokens };
-                    let encoded =
-                        version.encode_words(&digest, tokens, |index| sum_keys[index].get_factor());
+                    let encoded = version.encode_answer(&digest, tokens, &sum_keys);
                     match part {
-                        Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.words).into()),
+                        Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.bytes).into()),
                         Part::Words => StandbyReply::Words(Words {
-                            bytes: encoded.words,
+                            bytes: encoded.bytes,
                             negated_blinds: (version.kind() == HolderKind::Key).then(|| {
                                 mask_values(
                                     derive_standby_digest(&digest, owner),

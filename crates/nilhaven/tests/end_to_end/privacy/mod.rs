@@ -12,7 +12,9 @@ use std::sync::Arc;
 use aho_corasick::AhoCorasick;
 use nilhaven_cluster::NodeInfo;
 use nilhaven_config::{AggregatorConfig, MemberConfig};
-use nilhaven_crypto::sharing::{FieldElement, MaskHalf, SumKey, reconstruct};
+use nilhaven_crypto::sharing::{
+    Contribution, SumKey, add_contribution_mask_shares, reconstruct_contribution,
+};
 use nilhaven_crypto::{Label, Token};
 use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
 use nilhaven_manifest::{Holders, MemberId, MemberSecrets, NodeId};
@@ -406,7 +408,7 @@ fn only_three_shares_of_one_ballot_open_a_sum() {
     // Each retry proposes the chosen value again under a new ballot.
     let shares = wait_until("two ballots with at least three shares each", || {
         assert_eq!(cluster.query_until_final("m00-0", &retry).json, verdict);
-        let mut ballots = BTreeMap::<_, BTreeMap<u8, FieldElement>>::new();
+        let mut ballots = BTreeMap::<_, BTreeMap<u8, Contribution>>::new();
         for (peer, message) in read_messages(cluster.file.find_node("m00-0").unwrap()) {
             if let Message::Aggregator(AggregatorMessage::Shares(vote)) = message
                 && vote.query_id.0 == query_id.into_bytes()
@@ -444,7 +446,7 @@ fn only_three_shares_of_one_ballot_open_a_sum() {
                 flagged_by: 1,
             });
             assert_eq!(
-                Tally::decode(sum_key.decode_sum(reconstruct(&points), 6), 6),
+                Tally::decode(sum_key.decode_sum(reconstruct_contribution(points), 6), 6),
                 expected,
                 "{ballots:?} {aggregators:?}"
             );
@@ -464,12 +466,13 @@ fn seeds_of_two_aggregators_do_not_unmask_a_response() {
             .manifest()
             .open_aggregator_secrets(config.aggregator, &key)
             .unwrap();
-        let (digest, mut masks) = (batch.compute_digest(&manifest.hash()), [FieldElement::ZERO]);
-        secrets.seeds[2].derive_mask_shares(
-            &digest,
-            scores.nonce,
+        let (digest, mut masks) = (
+            batch.compute_digest(&manifest.hash()),
+            [Contribution::default()],
+        );
+        add_contribution_mask_shares(
+            &[secrets.seeds[2].bind_to_response(&digest, scores.nonce)],
             &batch.labels,
-            MaskHalf::First,
             &mut masks,
         );
         (config.aggregator, masks[0])
@@ -482,8 +485,8 @@ fn seeds_of_two_aggregators_do_not_unmask_a_response() {
         .collect();
     let sum_key = derive_sum_key(&cluster, &batch.labels);
     for subset in (0..=3).flat_map(|size| list_subsets(&mask_shares, size)) {
-        let unmasked = scores.values[0] - reconstruct(&subset);
-        let level = (0..=4).find(|&level| sum_key.encode_value(encode_level(level)) == unmasked);
+        let unmasked = scores.values[0] - reconstruct_contribution(subset.clone());
+        let level = (0..=4).find(|&level| sum_key.decode_sum(unmasked, 1) == encode_level(level));
         assert_eq!(level, (subset.len() == 3).then_some(2));
     }
 }

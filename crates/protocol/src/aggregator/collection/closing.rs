@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_crypto::sharing::Contribution;
 use smallvec::SmallVec;
 
 use super::{Collection, Context, OpenQuery};
@@ -11,8 +11,8 @@ use crate::aggregator::node::AggregatorEvent;
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
 use crate::member_set::MemberSet;
 use crate::message::Rejection;
-use crate::query::{PerIdentifier, QueryKey};
-use crate::value::{Basis, Entry, Scoring};
+use crate::query::QueryKey;
+use crate::value::{Basis, Entry, MaskedSums, Scoring, SumFormat};
 
 /// The members that are covered in a query: each one's index, and the position of its decoded values.
 type CoverChoice = SmallVec<[(usize, usize); 8]>;
@@ -167,7 +167,7 @@ impl Collection {
         if closed.is_empty() {
             return;
         }
-        let mut sums = vec![FieldElement::ZERO; slots.len()];
+        let mut sums = vec![Contribution::default(); slots.len()];
         for (index, scores) in live.clone() {
             cohorts.add_member(
                 index,
@@ -184,15 +184,16 @@ impl Collection {
         }
 
         let mut sums = sums.into_iter();
-        let entries = closed
-            .iter()
-            .map(|query| query.create_entry(sums.by_ref().take(query.slots.len()).collect()));
+        let entries = closed.iter().map(|query| {
+            let sums = sums.by_ref().take(query.slots.len());
+            query.create_entry(sums.flat_map(|sum| [sum.tally, sum.flag]).collect())
+        });
         let scoring = Scoring {
             digest: self.digest,
             answered,
             nonces: live.map(|(_, scores)| scores.nonce).collect(),
             covers: covered.map(|(_, decoded)| decoded.cover).collect(),
-            is_version_1: false,
+            format: SumFormat::WithFlags,
         };
         self.propose_values(Some(scoring), entries.collect(), context);
     }
@@ -202,7 +203,7 @@ impl Collection {
         if context.shortfall_version == Some(self.batch.manifest_version) {
             let entries = queries
                 .iter()
-                .map(|query| query.create_entry(PerIdentifier::new()));
+                .map(|query| query.create_entry(MaskedSums::new()));
             return self.propose_values(None, entries.collect(), context);
         }
         let keys = Vec::from_iter(queries.iter().map(|query| query.key));
@@ -226,7 +227,7 @@ impl Collection {
 }
 
 impl OpenQuery {
-    fn create_entry(&self, masked_sums: PerIdentifier<FieldElement>) -> Entry {
+    fn create_entry(&self, masked_sums: MaskedSums) -> Entry {
         Entry {
             key: self.key,
             fingerprint: self.fingerprint,

@@ -3,9 +3,9 @@
 //! Of each kind, one holder supplies the words and a second confirms their hash. A holder could erase
 //! the owner from its own query by altering its words, so its answer has no vote in that query.
 
-use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_crypto::sharing::Contribution;
 use nilhaven_manifest::MemberId;
-use nilhaven_standby::{HolderKind, OwnerCover, VersionId, decode_words};
+use nilhaven_standby::{HolderKind, OwnerCover, VersionId, decode_answers};
 use smallvec::SmallVec;
 
 use super::requests::Requests;
@@ -104,7 +104,7 @@ pub(super) struct DecodedValues {
     positions: [usize; 2],
     pub cover: Cover,
     /// `None` for the few tokens whose words do not decode.
-    pub values: Vec<Option<FieldElement>>,
+    pub values: Vec<Option<Contribution>>,
 }
 
 pub(super) struct CoverProgress {
@@ -285,7 +285,7 @@ impl CoverProgress {
             }
             StandbyReply::Words(words)
                 if holder.asked == Some(Part::Words)
-                    && words.bytes.len() == token_count * kind.get_word_bytes()
+                    && words.bytes.len() == token_count * kind.get_answer_bytes()
                     && words
                         .negated_blinds
                         .as_ref()
@@ -327,7 +327,7 @@ impl CoverProgress {
             key_holder.words.as_ref()?,
         );
         let blinds = key_words.negated_blinds.as_ref()?;
-        let blinded_values = decode_words(&table_words.bytes, &key_words.bytes).into_iter();
+        let blinded_values = decode_answers(&table_words.bytes, &key_words.bytes).into_iter();
         self.decoded.push(DecodedValues {
             positions,
             cover: Cover {

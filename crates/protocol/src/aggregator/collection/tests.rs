@@ -1,7 +1,7 @@
 //! The rules that depend on a batch's own manifest version.
 
 use nilhaven_crypto::sealing::SealedToken;
-use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_crypto::sharing::{Contribution, Nonce};
 use nilhaven_manifest::testing::generate_consortium;
 use nilhaven_manifest::{Manifest, NodeId};
 use nilhaven_standby::{OwnerCover, VersionId};
@@ -175,10 +175,10 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
         querier_index: 1,
         query,
     };
-    let mut collection = Collection::new(0, version, &[pending], 0, 0);
+    let mut collection = Collection::new(0, version, &[pending], &CoverPlan::default(), 0, 0);
     for &(member, manifest_version) in &scenario.linked {
         if scenario.has_scores && manifest_version >= scenario.batch_version {
-            let values = vec![FieldElement::ZERO];
+            let values = vec![Contribution::default()];
             collection.add_scores(MemberId(member), MaskedValues { nonce, values });
         }
     }

@@ -45,6 +45,7 @@ impl Coordinator {
                 unix_ms: self.clocks.earliest_ms,
                 labels: Vec::new(),
                 sealed_tokens: Vec::new(),
+                flag_key_versions: Vec::new(),
             }),
         };
         outbox.send_to_all(receivers, AggregatorMessage::Batch(request));
