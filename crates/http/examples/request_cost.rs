@@ -85,6 +85,7 @@ impl MemberBackend for FixedBackend {
         Ok(QueryOutcome::Verdict {
             responders: 36,
             members_counted: 40,
+            may_include_expired: false,
             member_count: 40,
             min_responders: 20,
             identifiers,

@@ -349,6 +349,8 @@ pub enum QueryOutcome {
         responders: u16,
         /// Number of members whose reports are in the sums, live or covered by standby.
         members_counted: u16,
+        /// See [`nilhaven_api::VerdictResponse::may_include_expired`].
+        may_include_expired: bool,
         /// Number of members in the manifest.
         member_count: u16,
         /// The threshold k.

@@ -135,6 +135,7 @@ mod tests {
         QueryOutcome::Verdict {
             responders,
             members_counted: responders,
+            may_include_expired: false,
             member_count: 40,
             min_responders: 2,
             identifiers: Vec::new(),

@@ -157,6 +157,14 @@ impl Features {
         ))
     }
 
+    /// Returns a copy that summarizes the reports of `summary` instead, and keeps all other state.
+    #[must_use]
+    pub fn with_reports(self, summary: Self) -> Self {
+        const SUMMARY_BITS: u64 = REPORT_BITS | 7 << OWN_LEVEL_SHIFT;
+        Self::from_bits(self.0.get() & !SUMMARY_BITS | summary.0.get() & SUMMARY_BITS)
+            .unwrap_or(summary)
+    }
+
     /// Returns the packed form, which is never 0.
     pub fn to_bits(self) -> u64 {
         self.0.get()

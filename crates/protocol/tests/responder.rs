@@ -24,7 +24,7 @@ impl LevelSource for EmptyLevels {
         true
     }
 
-    fn look_up_levels(&self, _tokens: &[Token], _levels: &mut [u8]) -> bool {
+    fn look_up_levels(&self, _unix_ms: u64, _tokens: &[Token], _levels: &mut [u8]) -> bool {
         true
     }
 }

@@ -38,6 +38,7 @@ impl SyntheticStore {
                     position: LogPosition::default(),
                     token_count: self.token_count,
                     shards: runs.collect(),
+                    unix_days: 0..=0,
                     changes: Some(Vec::new()),
                 }))
             }
@@ -46,11 +47,14 @@ impl SyntheticStore {
                 self.scans.insert(build.id, build.buckets.clone());
                 let replies = self.replies.clone();
                 std::thread::spawn(move || {
-                    let levels = Vec::from_iter((0..count).map(|_| (TokenHash(rand::random()), 1)));
-                    replies.send(StoreReply::BuildShard(
-                        build.id,
-                        build.build_shard(&levels).ok(),
-                    ))
+                    let levels =
+                        Vec::from_iter((0..count).map(|_| (TokenHash(rand::random()), 1.into())));
+                    replies
+                        .send(StoreReply::BuildShard(
+                            build.id,
+                            build.build_shard(&levels).ok(),
+                        ))
+                        .is_ok()
                 });
                 return;
             }

@@ -44,6 +44,7 @@ fn seal_sample_payload() -> (Consortium, Topology, SealedPayload) {
         stamp: STAMP,
         seed: VersionSeed::generate(rng),
         flag_key: HeldFlagKey::generate(rng),
+        unix_days: 20_000..=20_003,
         shards: vec![(4096, ShardReference::Key([7; 16]))],
     });
     let part = Part::from_bytes(HolderKind::Key, Bytes::from_static(&DELTA_KEY)).unwrap();

@@ -37,6 +37,8 @@ pub(crate) struct VersionMetadata {
     pub stamp: Stamp,
     pub seed: VersionSeed,
     pub flag_key: HeldFlagKey,
+    /// The days for which the shards and the delta have levels.
+    pub unix_days: std::ops::RangeInclusive<u32>,
     /// Consecutive runs of buckets: the length of each, and its shard.
     pub shards: Vec<(u16, ShardReference)>,
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::store::BUCKET_COUNT;
 use crate::timing::{Micros, SECOND};
 
-/// At this capacity a shard of one bucket has 12 MB, which still fits in a frame.
+/// At this capacity a shard of one bucket has 14 MB, which still fits in a frame.
 const MAX_CAPACITY: u64 = 1 << 33;
 
 /// The largest table of a shard. The rest of a frame is for the payload's header.

@@ -1,6 +1,6 @@
 //! What a publisher asks of its member's report store.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use nilhaven_standby::LevelChange;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,8 @@ pub struct Changes {
     pub shards: Vec<(Range<u16>, Option<ShardLabel>)>,
     /// The ranges whose shards stay usable, but must be rebuilt for the commit of an import.
     pub outdated_shards: Vec<Range<u16>>,
+    /// The days from the store's current one for which every shard has levels.
+    pub unix_days: RangeInclusive<u32>,
     /// The tokens that changed since their shards' scans; `None` if they exceed the request's
     /// `limit` or a label is missing.
     pub changes: Option<Vec<LevelChange>>,

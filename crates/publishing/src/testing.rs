@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use nilhaven_crypto::TokenHash;
 use nilhaven_manifest::{MemberId, hash_value};
-use nilhaven_standby::{LevelChange, select_shard};
+use nilhaven_standby::{DayLevels, LevelChange, select_shard};
 
 use crate::{
     Authenticator, BUCKET_COUNT, Changes, LeaderTerm, LogPosition, PayloadId, ShardLabel,
@@ -26,7 +26,7 @@ impl Authenticator for HashAuthenticator {
     }
 }
 
-type Levels = BTreeMap<TokenHash, u8>;
+type Levels = BTreeMap<TokenHash, DayLevels>;
 
 fn get_bucket(token: TokenHash) -> u16 {
     select_shard(token, BUCKET_COUNT.into()) as u16
@@ -66,14 +66,14 @@ impl MemoryStore {
 
     /// Commits a write, and returns its position.
     pub fn set_level(&mut self, token: TokenHash, level: u8) -> LogPosition {
-        self.levels.insert(token, level);
+        self.levels.insert(token, level.into());
         self.position.index += 1;
         self.position
     }
 
     /// Starts the commit of a staged `level` for a new `token`.
     pub fn stage_level(&mut self, token: TokenHash, level: u8) {
-        self.staged_levels.insert(token, level);
+        self.staged_levels.insert(token, level.into());
     }
 
     /// Returns whether a staged level does not count yet.
@@ -170,12 +170,12 @@ impl MemoryStore {
             })
             .collect();
         let changes: Vec<_> = (self.levels.iter())
-            .map(|(&token, &level)| LevelChange {
+            .map(|(&token, &levels)| LevelChange {
                 token,
-                base_level: self.base_levels.get(&token).copied().unwrap_or(0),
-                level,
+                base_levels: self.base_levels.get(&token).copied().unwrap_or_default(),
+                levels,
             })
-            .filter(|change| change.level != change.base_level)
+            .filter(|change| change.levels != change.base_levels)
             .collect();
         let is_usable = changes.len() <= limit && shards.iter().all(|(_, label)| label.is_some());
         Changes {
@@ -185,6 +185,7 @@ impl MemoryStore {
                 .map(|&token| get_bucket(token)..get_bucket(token) + 1)
                 .collect(),
             shards,
+            unix_days: 0..=0,
             changes: is_usable.then_some(changes),
         }
     }

@@ -57,7 +57,7 @@ fn build_owner(
                 let high = (rng.random_range(start..end) as u64) << 32 | rng.random::<u64>() >> 32;
                 (
                     TokenHash::from_parts(high, rng.random()),
-                    rng.random_range(1..=4),
+                    rng.random_range(1..=4u8),
                 )
             })
             .collect();
@@ -73,12 +73,12 @@ fn build_owner(
         let sampled = entries.iter().take(tokens.len());
         sample.extend(sampled.map(|&(token, level)| LevelChange {
             token,
-            base_level: level,
-            level,
+            base_levels: level.into(),
+            levels: level.into(),
         }));
     }
     for change in &mut sample[..DELTA_CAPACITY] {
-        change.level = (change.level + rng.random_range(1..=4)) % 5;
+        change.levels = ((change.levels.get_level(0) + rng.random_range(1..=4u8)) % 5).into();
     }
     let delta = time_call(&mut delta_seconds, || {
         build_delta(&sample[..DELTA_CAPACITY], DELTA_CAPACITY, rng)
@@ -99,6 +99,7 @@ fn build_owner(
             id,
             seed.clone(),
             HeldFlagKey::generate(rng),
+            0..=0,
             shards,
             delta.get(kind).clone(),
         )
@@ -129,14 +130,14 @@ fn measure_batches(
         let sum_keys =
             SealingKey::generate(rng).derive_sum_keys(&vec![Label([0; 16]); batch_length], &tokens);
         let table = time_call(&mut seconds[0], || {
-            table.encode_answer(&digest, &tokens, &sum_keys)
+            table.encode_answer(&digest, 0, &tokens, &sum_keys)
         });
         let key = time_call(&mut seconds[1], || {
-            key.encode_answer(&digest, &tokens, &sum_keys)
+            key.encode_answer(&digest, 0, &tokens, &sum_keys)
         });
         let decoded = time_call(&mut seconds[2], || decode_answers(&table.bytes, &key.bytes));
         for (index, (entry, value)) in entries.iter().zip(decoded).enumerate() {
-            let expected = encode_level(entry.map_or(0, |(_, change)| change.level));
+            let expected = encode_level(entry.map_or(0, |(_, change)| change.levels.get_level(0)));
             match value {
                 Some(value) => {
                     wrong_count += usize::from(

@@ -10,7 +10,8 @@ use crate::codes::Layer;
 use crate::fuse::FuseTable;
 use crate::part::{Contents, TableKey};
 use crate::{
-    BuildError, HeldFlagKey, HeldVersion, HolderKind, MAX_LEVEL, Part, VersionId, VersionSeed,
+    BuildError, DayLevels, HeldFlagKey, HeldVersion, HolderKind, MAX_LEVEL, Part, VersionId,
+    VersionSeed,
 };
 
 /// One value for each kind of holder. No party other than the owner may have both.
@@ -32,32 +33,32 @@ impl<T> Parts<T> {
     }
 }
 
-/// A token whose level may differ from the one in its shard.
+/// A token whose levels may differ from those in its shard.
 #[derive(Clone, Copy)]
 pub struct LevelChange {
     /// The token's hash.
     pub token: TokenHash,
-    /// The level in the shard of the same version, or 0 if the shard lacks the token.
-    pub base_level: u8,
-    /// The current level.
-    pub level: u8,
+    /// The levels in the shard of the same version, or 0 if the shard lacks the token.
+    pub base_levels: DayLevels,
+    /// The current levels.
+    pub levels: DayLevels,
 }
 
-/// Builds a shard of (token, level) `entries` under a fresh key. Entries with level 0 are skipped.
+/// Builds a shard of (token, levels) `entries` under a fresh key. Entries whose levels are all 0 are skipped.
 pub fn build_shard(
-    entries: &[(TokenHash, u8)],
+    entries: &[(TokenHash, impl Into<DayLevels> + Copy)],
     capacity: usize,
     rng: &mut impl CryptoRng,
 ) -> Result<Parts, BuildError> {
-    let changes = entries.iter().map(|&(token, level)| LevelChange {
+    let changes = entries.iter().map(|&(token, levels)| LevelChange {
         token,
-        base_level: 0,
-        level,
+        base_levels: DayLevels::default(),
+        levels: levels.into(),
     });
     build_parts(Layer::Shard, changes, capacity, rng)
 }
 
-/// Builds a delta under a fresh key. Changes whose `level` equals their `base_level` are skipped.
+/// Builds a delta under a fresh key. Changes whose `levels` equal their `base_levels` are skipped.
 pub fn build_delta(
     changes: &[LevelChange],
     capacity: usize,
@@ -86,6 +87,7 @@ pub fn build_version(entries: &[(Token, u8)], rng: &mut impl CryptoRng) -> Parts
             id,
             seed.clone(),
             HeldFlagKey::generate(rng),
+            0..=0,
             Arc::new([shard]),
             delta,
         );
@@ -108,16 +110,21 @@ fn build_parts(
         from_fn(|base_level| from_fn(|level| layer.find_code(base_level as u8, level as u8)));
     let key = TableKey::new(rng.random());
     let mut entries = Vec::with_capacity(changes.len());
-    for change in changes {
-        if change.base_level.max(change.level) > MAX_LEVEL {
-            return Err(BuildError::InvalidLevel);
+    for change in changes.filter(|change| change.levels != change.base_levels) {
+        let mut cell = key.compute_pad(change.token);
+        let columns = change.base_levels.0.into_iter().zip(change.levels.0);
+        for (column, (base_level, level)) in columns.enumerate() {
+            let code = (codes.get(usize::from(base_level)))
+                .and_then(|codes| *codes.get(usize::from(level))?)
+                .ok_or(BuildError::InvalidLevel)?;
+            cell ^= code << (column * layer.get_code_bits());
         }
-        if let Some(code) = codes[usize::from(change.base_level)][usize::from(change.level)] {
-            entries.push((change.token, key.compute_pad(change.token) ^ code));
-        }
+        entries.push((change.token, cell));
     }
     Ok(Parts {
-        table: Part(Contents::Table(FuseTable::build(entries, capacity, rng)?)),
+        table: Part(Contents::Table(FuseTable::build(
+            layer, entries, capacity, rng,
+        )?)),
         key: Part(Contents::Key(Arc::new(key))),
     })
 }

@@ -5,19 +5,21 @@
 
 use nilhaven_crypto::sharing::FieldElement;
 
+use crate::DAY_COUNT;
+
 /// The highest level: confirmed fraud.
 pub const MAX_LEVEL: u8 = 4;
 
 /// What every nonzero level adds to a sum, besides the level itself.
 const FLAG: u32 = 1 << 16;
 pub(crate) const MAX_CODE_BITS: usize = 4;
-/// What each set bit adds to a code's value. The two high bits select one of the ranges
-/// `-FLAG - 4..=-FLAG - 1`, `0..=3`, `-3..=0` and `FLAG + 1..=FLAG + 4`.
+/// What each set bit adds to a code's value. In a delta, the two high bits select one of the ranges
+/// `-FLAG - 4..=-FLAG - 1`, `-3..=0`, `0..=3` and `FLAG + 1..=FLAG + 4`.
 pub(crate) const BIT_WEIGHTS: [FieldElement; MAX_CODE_BITS] = [
     FieldElement::new(1),
     FieldElement::new(2),
-    FieldElement::new(FLAG + 4),
     FieldElement::new(FLAG + 1),
+    FieldElement::new(FLAG + 4),
 ];
 
 /// What each set bit adds to the flagger count in a code's value.
@@ -74,7 +76,7 @@ pub fn encode_level(level: u8) -> FieldElement {
 /// One of the two tables that a token is looked up in.
 #[derive(Clone, Copy)]
 pub(crate) enum Layer {
-    /// A code is a nonzero level.
+    /// A code is a level.
     Shard,
     /// A code is the difference of two encoded levels.
     Delta,
@@ -85,9 +87,27 @@ impl Layer {
 
     pub const fn get_code_bits(self) -> usize {
         match self {
-            Self::Shard => 2,
+            Self::Shard => 3,
             Self::Delta => MAX_CODE_BITS,
         }
+    }
+
+    /// A cell has one code for each day. The remaining bits, 36 in a shard and 40 in a delta, tell a
+    /// hit from a miss.
+    pub const fn get_cell_bytes(self) -> usize {
+        match self {
+            Self::Shard => 6,
+            Self::Delta => 7,
+        }
+    }
+
+    /// Removes the codes of all columns but `column` from one holder's share of a cell.
+    #[inline]
+    pub fn select_code(self, share: u64, column: usize) -> u64 {
+        let code_bits = self.get_code_bits();
+        let cell = share & ((1 << (8 * self.get_cell_bytes())) - 1);
+        let fingerprint = cell >> (DAY_COUNT * code_bits);
+        fingerprint << code_bits | self.truncate_code(cell >> (column * code_bits))
     }
 
     /// Returns the low bits of `bits` that a code of this layer consists of.
@@ -99,17 +119,16 @@ impl Layer {
     #[inline]
     pub fn compute_value(self, code: u64) -> FieldElement {
         let offset = match self {
-            Self::Shard => encode_level(1),
+            Self::Shard => FieldElement::ZERO,
             Self::Delta => -encode_level(MAX_LEVEL),
         };
         offset + sum_selected(&BIT_WEIGHTS, code)
     }
 
-    /// Returns the code of a change, or `None` if it is empty or this layer has no code for it.
+    /// Returns the code of a change, or `None` if this layer has no code for it.
     pub fn find_code(self, base_level: u8, level: u8) -> Option<u64> {
         let difference = encode_level(level) - encode_level(base_level);
-        (0..1 << self.get_code_bits())
-            .find(|&code| level != base_level && self.compute_value(code) == difference)
+        (0..1 << self.get_code_bits()).find(|&code| self.compute_value(code) == difference)
     }
 }
 

@@ -1,28 +1,27 @@
-//! A binary fuse retrieval table with 40-bit cells (Graf and Lemire, "Binary Fuse Filters", 2022).
+//! A binary fuse retrieval table (Graf and Lemire, "Binary Fuse Filters", 2022).
 //!
 //! Unused cells are random and the size depends only on the capacity, so a table of pseudorandom
 //! values is indistinguishable from random bytes.
 //!
 //! The encoding is the cells, then a trailer: the 16-byte hash seed, the segment length and the
-//! segment count, both as little-endian `u32`.
+//! segment count, both as little-endian `u32`. The size of a cell follows from the length.
 
 use bytes::{Buf, BufMut, Bytes};
 use nilhaven_crypto::TokenHash;
 use rand::{CryptoRng, RngExt};
 
 use crate::BuildError;
+use crate::codes::Layer;
 
 /// The most entries of one shard or delta.
 pub const MAX_TABLE_CAPACITY: usize = 1 << 24;
 /// Smaller capacities are rounded up to this one, below which construction often needs retries.
 const MIN_TABLE_CAPACITY: usize = 64;
-const CELL_BYTES: usize = 5;
-pub(crate) const CELL_MASK: u64 = (1 << (8 * CELL_BYTES)) - 1;
 const TRAILER_BYTES: usize = 24;
 
-/// Returns the encoded size of every table with `capacity`.
+/// Returns the encoded size of every shard's table with `capacity`.
 pub fn compute_table_bytes(capacity: usize) -> usize {
-    Layout::new(capacity, [0; 2]).count_cells() * CELL_BYTES + TRAILER_BYTES
+    Layout::new(capacity, [0; 2]).count_cells() * Layer::Shard.get_cell_bytes() + TRAILER_BYTES
 }
 
 /// Maps each token to three cells in consecutive segments.
@@ -77,12 +76,15 @@ fn multiply_and_fold(left: u64, right: u64) -> u64 {
 #[derive(Clone)]
 pub(crate) struct FuseTable {
     layout: Layout,
+    layer: Layer,
     bytes: Bytes,
 }
 
 impl FuseTable {
-    /// Builds a table that maps the token of each of `entries` to its 40-bit value.
+    /// Builds a table that maps the token of each of `entries` to as many low bytes of its value as
+    /// a cell of `layer` has.
     pub fn build(
+        layer: Layer,
         mut entries: Vec<(TokenHash, u64)>,
         capacity: usize,
         rng: &mut impl CryptoRng,
@@ -99,7 +101,8 @@ impl FuseTable {
         }
         loop {
             let layout = Layout::new(capacity, rng.random());
-            if let Some(table) = Self::solve_cells(&entries, layout, |cells| rng.fill_bytes(cells))
+            if let Some(table) =
+                Self::solve_cells(layer, &entries, layout, |cells| rng.fill_bytes(cells))
             {
                 return Ok(table);
             }
@@ -113,15 +116,17 @@ impl FuseTable {
 
     /// Starts from the cells that `fill_cells` writes, and changes one cell for each entry.
     fn solve_cells(
+        layer: Layer,
         entries: &[(TokenHash, u64)],
         layout: Layout,
         fill_cells: impl FnOnce(&mut [u8]),
     ) -> Option<Self> {
         let (edges, values) = sort_edges(entries, layout);
         let order = peel_edges(&edges, layout.count_cells())?;
-        let cell_bytes = layout.count_cells() * CELL_BYTES;
-        let mut bytes = vec![0; cell_bytes + TRAILER_BYTES];
-        let (cells, mut trailer) = bytes.split_at_mut(cell_bytes);
+        let cell_bytes = layer.get_cell_bytes();
+        let trailer_offset = layout.count_cells() * cell_bytes;
+        let mut bytes = vec![0; trailer_offset + TRAILER_BYTES];
+        let (cells, mut trailer) = bytes.split_at_mut(trailer_offset);
         fill_cells(cells);
         layout
             .seed
@@ -130,14 +135,16 @@ impl FuseTable {
         trailer.put_u32_le(layout.segment_length);
         trailer.put_u32_le(layout.segment_count);
         for &(entry, cell) in order.iter().rev() {
-            let cells = edges[entry as usize].map(|cell| get_cell(&bytes, cell));
+            let cells = edges[entry as usize].map(|cell| get_cell(&bytes, layer, cell));
             let value = values[entry as usize]
                 ^ xor_cells(cells)
-                ^ u64::from_le_bytes(*get_cell(&bytes, cell));
-            bytes[cell as usize * CELL_BYTES..][..8].copy_from_slice(&value.to_le_bytes());
+                ^ u64::from_le_bytes(*get_cell(&bytes, layer, cell));
+            bytes[cell as usize * cell_bytes..][..cell_bytes]
+                .copy_from_slice(&value.to_le_bytes()[..cell_bytes]);
         }
         Some(Self {
             layout,
+            layer,
             bytes: bytes.into(),
         })
     }
@@ -153,10 +160,14 @@ impl FuseTable {
             .segment_count
             .checked_add(2)?
             .checked_mul(layout.segment_length)?;
-        let is_valid = layout.segment_length.is_power_of_two()
-            && layout.segment_count >= 1
-            && cell_count as usize * CELL_BYTES == cells.len();
-        is_valid.then_some(Self { layout, bytes })
+        let layer = (Layer::ALL.into_iter())
+            .find(|layer| cell_count as usize * layer.get_cell_bytes() == cells.len())?;
+        let is_valid = layout.segment_length.is_power_of_two() && layout.segment_count >= 1;
+        is_valid.then_some(Self {
+            layout,
+            layer,
+            bytes,
+        })
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -168,23 +179,23 @@ impl FuseTable {
     pub fn locate_cells(&self, token: TokenHash) -> [&[u8; 8]; 3] {
         self.layout
             .select_cells(token)
-            .map(|cell| get_cell(&self.bytes, cell))
+            .map(|cell| get_cell(&self.bytes, self.layer, cell))
     }
 }
 
-/// Returns the cell and the 3 bytes that follow it.
+/// Returns the cell and the bytes that follow it.
 #[inline]
-fn get_cell(bytes: &[u8], cell: u32) -> &[u8; 8] {
-    let bytes = bytes[cell as usize * CELL_BYTES..].first_chunk();
+fn get_cell(bytes: &[u8], layer: Layer, cell: u32) -> &[u8; 8] {
+    let bytes = bytes[cell as usize * layer.get_cell_bytes()..].first_chunk();
     bytes.expect("the trailer follows the last cell")
 }
 
+/// The bits above the size of a cell are arbitrary.
 #[inline]
 pub(crate) fn xor_cells(cells: [&[u8; 8]; 3]) -> u64 {
     cells
         .iter()
         .fold(0, |value, cell| value ^ u64::from_le_bytes(**cell))
-        & CELL_MASK
 }
 
 /// Returns the cells and the value of each entry, in the order of their first segments. Peeling
@@ -248,6 +259,8 @@ mod tests {
     use crate::build_shard;
     use crate::histograms::Histograms;
 
+    const CELL_BYTES: usize = Layer::Shard.get_cell_bytes();
+    const CELL_MASK: u64 = (1 << (8 * CELL_BYTES)) - 1;
     const SAMPLE_COUNT: usize = 10_000;
     const CAPACITY: usize = 50_000;
 
@@ -306,7 +319,7 @@ mod tests {
             .map(|&(token, level)| (token, level.into()))
             .collect();
         assert!(reveals_hits(
-            &FuseTable::build(plaintext, CAPACITY, &mut rng).unwrap(),
+            &FuseTable::build(Layer::Shard, plaintext, CAPACITY, &mut rng).unwrap(),
             &entries
         ));
 
@@ -314,7 +327,8 @@ mod tests {
         let values: Vec<_> = hits
             .map(|&(token, _)| (token, xor_cells(table.locate_cells(token))))
             .collect();
-        let zero_filled = FuseTable::solve_cells(&values, table.layout, |_| ()).unwrap();
+        let zero_filled =
+            FuseTable::solve_cells(Layer::Shard, &values, table.layout, |_| ()).unwrap();
         assert!(reveals_hits(&zero_filled, &entries));
     }
 

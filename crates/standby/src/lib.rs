@@ -10,6 +10,7 @@
 mod answer;
 mod build;
 mod codes;
+mod days;
 mod error;
 mod fuse;
 #[cfg(test)]
@@ -22,6 +23,7 @@ mod words;
 pub use answer::{Answer, HeldFlagKey, decode_answers};
 pub use build::{LevelChange, Parts, build_delta, build_shard, build_version};
 pub use codes::{MAX_LEVEL, encode_level};
+pub use days::{DAY_COUNT, DayLevels};
 pub use error::{BuildError, InvalidPart};
 pub use fuse::{MAX_TABLE_CAPACITY, compute_table_bytes};
 pub use holdings::{CoverPlan, Holdings, OwnerCover};

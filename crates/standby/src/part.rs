@@ -10,7 +10,7 @@ use nilhaven_crypto::TokenHash;
 use serde::{Deserialize, Serialize};
 
 use crate::InvalidPart;
-use crate::fuse::{CELL_MASK, FuseTable, xor_cells};
+use crate::fuse::{FuseTable, xor_cells};
 
 /// Which half of an owner's data a holder has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,12 +44,12 @@ impl TableKey {
         }
     }
 
-    /// Returns the value that the code of `token` is XORed with.
+    /// Returns the value that the codes of `token` are XORed with.
     pub fn compute_pad(&self, token: TokenHash) -> u64 {
         let mut block = aes::Block::default();
         block[..token.0.len()].copy_from_slice(&token.0);
         self.cipher.encrypt_block(&mut block);
-        u128::from_le_bytes(block.into()) as u64 & CELL_MASK
+        u128::from_le_bytes(block.into()) as u64
     }
 }
 
@@ -68,8 +68,7 @@ impl Part {
             .ok_or(InvalidPart::Malformed { kind, byte_count })
     }
 
-    /// Returns the encoding: 16 bytes for a key, [`crate::compute_table_bytes`] for a table, which
-    /// is not copied.
+    /// Returns the encoding: 16 bytes for a key. A table is not copied.
     pub fn to_bytes(&self) -> Bytes {
         match &self.0 {
             Contents::Table(table) => table.as_bytes().clone(),
@@ -87,7 +86,7 @@ impl Part {
 }
 
 /// Returns the output of each (part, token) of `lookups`, whose parts are all of one kind. For a
-/// stored token, the XOR of the table's and the key's output is its code.
+/// stored token, the XOR of the table's and the key's output has its codes in the low bytes.
 pub(crate) fn look_up_all<'a>(
     lookups: impl ExactSizeIterator<Item = (&'a Part, TokenHash)>,
 ) -> Vec<u64> {

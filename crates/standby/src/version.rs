@@ -1,6 +1,7 @@
 //! One holder's part of a complete version of an owner's levels.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use nilhaven_crypto::sharing::{FieldElement, SumKey};
@@ -9,6 +10,7 @@ use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
 use crate::codes::Layer;
+use crate::days::{select_column, select_day};
 use crate::part::look_up_all;
 use crate::{Answer, EncodedWords, HeldFlagKey, HolderKind, InvalidPart, Part, answer, words};
 
@@ -60,16 +62,18 @@ pub struct HeldVersion {
     id: VersionId,
     seed: VersionSeed,
     flag_key: HeldFlagKey,
+    unix_days: RangeInclusive<u32>,
     shards: Arc<[Part]>,
     delta: Part,
 }
 
 impl HeldVersion {
-    /// Assembles a version. `shards` is indexed by [`select_shard`].
+    /// Assembles a version with the levels of `unix_days`. `shards` is indexed by [`select_shard`].
     pub fn new(
         id: VersionId,
         seed: VersionSeed,
         flag_key: HeldFlagKey,
+        unix_days: RangeInclusive<u32>,
         shards: Arc<[Part]>,
         delta: Part,
     ) -> Result<Self, InvalidPart> {
@@ -83,6 +87,7 @@ impl HeldVersion {
             id,
             seed,
             flag_key,
+            unix_days,
             shards,
             delta,
         })
@@ -103,18 +108,24 @@ impl HeldVersion {
         self.delta.kind()
     }
 
-    /// Returns the shard's and the delta's output for each of `tokens`.
-    pub fn look_up_outputs(&self, tokens: &[Token]) -> Vec<u64> {
-        look_up_all((0..2 * tokens.len()).map(|index| {
+    /// Returns the shard's and the delta's output for each of `tokens`, on the version's day that is
+    /// nearest to `unix_ms`.
+    pub fn look_up_outputs(&self, unix_ms: u64, tokens: &[Token]) -> Vec<u64> {
+        let mut outputs = look_up_all((0..2 * tokens.len()).map(|index| {
             let token = tokens[index / 2].to_hash();
             match Layer::ALL[index % 2] {
                 Layer::Shard => (&self.shards[select_shard(token, self.shards.len())], token),
                 Layer::Delta => (&self.delta, token),
             }
-        }))
+        }));
+        let column = select_column(select_day(&self.unix_days, unix_ms));
+        for (index, output) in outputs.iter_mut().enumerate() {
+            *output = Layer::ALL[index % 2].select_code(*output, column);
+        }
+        outputs
     }
 
-    /// Encodes this holder's answer for `tokens`, each under the one of `sum_keys` at its index. The
+    /// Encodes this holder's answer for `tokens` at `unix_ms`, each under the one of `sum_keys` at its index. The
     /// result is deterministic.
     ///
     /// The holder must compute `batch_digest` itself, from data that determines `tokens`, their order and
@@ -122,13 +133,14 @@ impl HeldVersion {
     pub fn encode_answer(
         &self,
         batch_digest: &[u8; 32],
+        unix_ms: u64,
         tokens: &[Token],
         sum_keys: &[SumKey],
     ) -> Answer {
         answer::encode_answer(
             self.kind(),
-            &self.derive_batch_seed(batch_digest),
-            self.look_up_outputs(tokens).as_chunks().0,
+            &self.derive_batch_seed(batch_digest, unix_ms),
+            self.look_up_outputs(unix_ms, tokens).as_chunks().0,
             &self.flag_key.key.derive_factors(batch_digest, tokens.len()),
             sum_keys,
         )
@@ -139,18 +151,20 @@ impl HeldVersion {
     pub fn encode_words(
         &self,
         batch_digest: &[u8; 32],
+        unix_ms: u64,
         tokens: &[Token],
         get_factor: impl Fn(usize) -> FieldElement,
     ) -> EncodedWords {
-        let outputs = self.look_up_outputs(tokens);
-        let batch_key = self.derive_batch_seed(batch_digest).as_chunks().0[0];
+        let outputs = self.look_up_outputs(unix_ms, tokens);
+        let batch_key = self.derive_batch_seed(batch_digest, unix_ms).as_chunks().0[0];
         words::encode_outputs(self.kind(), batch_key, outputs.as_chunks().0, get_factor)
     }
 
     /// It must depend on all that selects the outputs: under one seed, the pads of two different answers would cancel.
-    fn derive_batch_seed(&self, batch_digest: &[u8; 32]) -> [u8; 32] {
+    fn derive_batch_seed(&self, batch_digest: &[u8; 32], unix_ms: u64) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new_keyed(&self.seed.0);
         hasher.update(batch_digest);
+        hasher.update(&select_day(&self.unix_days, unix_ms).to_le_bytes());
         hasher.finalize().into()
     }
 }

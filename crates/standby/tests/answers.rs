@@ -4,20 +4,23 @@ use std::sync::Arc;
 
 use nilhaven_crypto::{Token, sharing::FieldElement};
 use nilhaven_standby::{
-    BuildError, HeldFlagKey, HeldVersion, HolderKind, InvalidPart, LevelChange, MAX_TABLE_CAPACITY,
-    Part, VersionId, VersionSeed, build_delta, build_shard, build_version, decode_words,
-    encode_level, select_shard,
+    BuildError, DayLevels, HeldFlagKey, HeldVersion, HolderKind, InvalidPart, LevelChange,
+    MAX_TABLE_CAPACITY, Part, VersionId, VersionSeed, build_delta, build_shard, build_version,
+    decode_words, encode_level, select_shard,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+const DAY_MS: u64 = 86_400_000;
 
 fn open_levels(
     table: &HeldVersion,
     key: &HeldVersion,
+    [table_unix_ms, key_unix_ms]: [u64; 2],
     tokens: &[Token],
 ) -> Vec<Option<FieldElement>> {
     let (table, key) = (
-        table.encode_words(&[1; 32], tokens, |_| FieldElement::ONE),
-        key.encode_words(&[1; 32], tokens, |_| FieldElement::ONE),
+        table.encode_words(&[1; 32], table_unix_ms, tokens, |_| FieldElement::ONE),
+        key.encode_words(&[1; 32], key_unix_ms, tokens, |_| FieldElement::ONE),
     );
     assert!(table.negated_blinds.is_empty());
     let decoded = decode_words(&table.words, &key.words);
@@ -44,7 +47,7 @@ fn full_tables_of_any_size_return_their_levels() {
             .iter()
             .map(|&(token, level)| (token, Some(encode_level(level))))
             .unzip();
-        let opened = open_levels(&version.table, &version.key, &tokens);
+        let opened = open_levels(&version.table, &version.key, [0; 2], &tokens);
         let mismatches: Vec<_> = opened
             .iter()
             .zip(&expected)
@@ -59,25 +62,25 @@ fn full_tables_of_any_size_return_their_levels() {
 }
 
 #[test]
-fn every_change_of_level_decodes_from_transferred_parts() {
+fn every_change_of_level_decodes_on_every_day_from_transferred_parts() {
     let mut rng = StdRng::seed_from_u64(2);
     let tokens = Vec::from_iter((0..2500).map(|_| Token(rng.random())));
     let changes: Vec<_> = (0..tokens.len())
         .map(|index| LevelChange {
             token: tokens[index].to_hash(),
-            base_level: (index % 5) as u8,
-            level: (index / 5 % 5) as u8,
+            base_levels: DayLevels::from_fn(101..=104, |_| rng.random_range(0..=4)),
+            levels: DayLevels::from_fn(101..=104, |day| (index / 5usize.pow(day - 101) % 5) as u8),
         })
         .collect();
     let mut entries = vec![Vec::new(); 3];
     for change in &changes {
-        entries[select_shard(change.token, 3)].push((change.token, change.base_level));
+        entries[select_shard(change.token, 3)].push((change.token, change.base_levels));
     }
     let shards: Vec<_> = entries
         .iter()
         .map(|entries| build_shard(entries, 1000, &mut rng).unwrap())
         .collect();
-    let delta = build_delta(&changes, 2000, &mut rng).unwrap();
+    let delta = build_delta(&changes, 2500, &mut rng).unwrap();
     let (id, seed) = (
         VersionId::generate(1, &mut rng),
         VersionSeed::generate(&mut rng),
@@ -92,16 +95,32 @@ fn every_change_of_level_decodes_from_transferred_parts() {
             id,
             seed.clone(),
             HeldFlagKey::generate(&mut rand::rng()),
+            101..=104,
             shards,
             transfer_part(delta.get(kind)),
         )
         .unwrap()
     });
-    let expected: Vec<_> = changes
-        .iter()
-        .map(|change| Some(encode_level(change.level)))
-        .collect();
-    assert!(open_levels(&table, &key, &tokens) == expected);
+    for (unix_ms, unix_day) in [
+        (0, 101),
+        (102 * DAY_MS - 1, 101),
+        (102 * DAY_MS, 102),
+        (103 * DAY_MS, 103),
+        (104 * DAY_MS, 104),
+        (105 * DAY_MS, 104),
+        (u64::MAX, 104),
+    ] {
+        let expected: Vec<_> = (changes.iter())
+            .map(|change| Some(encode_level(change.levels.get_level(unix_day))))
+            .collect();
+        assert!(
+            open_levels(&table, &key, [unix_ms; 2], &tokens) == expected,
+            "unix_ms {unix_ms}"
+        );
+    }
+    let different_days = [102 * DAY_MS - 1, 102 * DAY_MS];
+    let opened = open_levels(&table, &key, different_days, &tokens);
+    assert!(opened.iter().all(Option::is_none));
 }
 
 #[test]
@@ -109,19 +128,22 @@ fn words_of_different_versions_or_batches_do_not_decode() {
     let mut rng = StdRng::seed_from_u64(3);
     let tokens = [Token([1; 16]), Token([2; 16])];
     let [first, second] = [(); 2].map(|()| build_version(&[(tokens[0], 3)], &mut rng));
-    assert_eq!(open_levels(&first.table, &second.key, &tokens), [None; 2]);
+    assert_eq!(
+        open_levels(&first.table, &second.key, [0; 2], &tokens),
+        [None; 2]
+    );
     let table = first
         .table
-        .encode_words(&[1; 32], &tokens, |_| FieldElement::ONE);
+        .encode_words(&[1; 32], 0, &tokens, |_| FieldElement::ONE);
     assert_eq!(
         table,
         first
             .table
-            .encode_words(&[1; 32], &tokens, |_| FieldElement::ONE)
+            .encode_words(&[1; 32], 0, &tokens, |_| FieldElement::ONE)
     );
     let key = first
         .key
-        .encode_words(&[2; 32], &tokens, |_| FieldElement::ONE);
+        .encode_words(&[2; 32], 0, &tokens, |_| FieldElement::ONE);
     assert_eq!(decode_words(&table.words, &key.words), [None; 2]);
     let zeros = [HolderKind::Table, HolderKind::Key].map(|kind| vec![0; kind.get_word_bytes()]);
     assert_eq!(decode_words(&zeros[0], &zeros[1]), [None]);
@@ -153,7 +175,7 @@ fn invalid_entries_are_refused() {
 #[test]
 fn invalid_parts_are_refused() {
     let mut rng = StdRng::seed_from_u64(5);
-    let shard = build_shard(&[], 100, &mut rng).unwrap();
+    let shard = build_shard(&[(Token([1; 16]).to_hash(), 1)], 100, &mut rng).unwrap();
     let bytes = shard.table.to_bytes();
     for length in 0..bytes.len() {
         assert!(Part::from_bytes(HolderKind::Table, bytes.slice(..length)).is_err());
@@ -174,6 +196,7 @@ fn invalid_parts_are_refused() {
             id,
             seed.clone(),
             HeldFlagKey::generate(&mut rand::rng()),
+            0..=0,
             shards,
             shard.key.clone(),
         )
@@ -189,7 +212,7 @@ fn invalid_parts_are_refused() {
 /// Holders and owners of different releases must agree on lookups and words.
 #[test]
 fn words_of_fixed_parts_keep_their_bytes() {
-    let mut table = vec![0; 96 * 5 + 16];
+    let mut table = vec![0; 96 * 7 + 16];
     blake3::Hasher::new().finalize_xof().fill(&mut table);
     table.extend([32u32, 1].into_iter().flat_map(u32::to_le_bytes));
     let tokens = Vec::from_iter((0..20).map(|index| Token([index; 16])));
@@ -201,17 +224,18 @@ fn words_of_fixed_parts_keep_their_bytes() {
                 VersionId([0; 16]),
                 seed.clone(),
                 HeldFlagKey::generate(&mut rand::rng()),
+                0..=0,
                 Arc::new([part.clone()]),
                 part,
             );
             blake3::hash(
                 &version
                     .unwrap()
-                    .encode_words(&[4; 32], &tokens, |_| FieldElement::ONE)
+                    .encode_words(&[4; 32], 0, &tokens, |_| FieldElement::ONE)
                     .words,
             )
             .to_hex()[..16]
                 .to_owned()
         });
-    assert_eq!(hashes, ["0e0d1f2ad0c98d53", "05f26568d9006621"]);
+    assert_eq!(hashes, ["e697dbca0f4b0c61", "0155b53ca52d92d7"]);
 }

@@ -440,7 +440,7 @@ async fn measure_levels(token_count: u64) {
                 .collect();
             let mut levels = vec![u8::MAX; tokens.len()];
             let started_at = Instant::now();
-            store.look_up_levels(&tokens, &mut levels).unwrap();
+            store.look_up_levels(0, &tokens, &mut levels).unwrap();
             durations[is_match as usize].push(started_at.elapsed() / batch_size);
             assert!(levels.iter().all(|&level| u64::from(level) == is_match));
         }

@@ -9,7 +9,7 @@ use crate::compaction::request_due_compaction;
 use crate::node::Node;
 use crate::recovery::admission::finish_joint_change;
 use crate::replica::Replica;
-use crate::timekeeping::{discard_misdated_shards, discard_uncertain_shards, log_clock};
+use crate::timekeeping::{discard_uncertain_shards, log_clock};
 
 const LEADER_INTERVAL: Duration = Duration::from_secs(1);
 const FOLLOWER_INTERVAL: Duration = Duration::from_secs(4);
@@ -40,7 +40,6 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
                 let _ = finish_joint_change(replica).await;
                 log_clock(node, replica).await;
                 discard_uncertain_shards(node, replica).await;
-                discard_misdated_shards(node, replica).await;
             }
         };
         let _ = tokio::time::timeout(node.get_request_timeout(), pass).await;

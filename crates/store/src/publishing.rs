@@ -1,17 +1,18 @@
 //! The store's interface to the publisher of standby tables.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 use nilhaven_crypto::TokenHash;
+use nilhaven_standby::DayLevels;
 
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{LogPosition, Operation};
 use crate::recovery::history::confirm_history;
 use crate::storage::shards::{
-    BUCKET_COUNT, BuildId, ShardLabel, convert_to_prefixes, is_valid_range,
+    BUCKET_COUNT, Build, BuildId, ShardLabel, convert_to_prefixes, is_valid_range,
 };
 use crate::storage::state::State;
 use crate::store::Store;
@@ -30,9 +31,11 @@ pub struct Changes {
     pub shards: Vec<(Range<u16>, Option<ShardLabel>)>,
     /// The ranges whose shards are valid, but hide staged reports that are being committed.
     pub outdated_shards: Vec<Range<u16>>,
-    /// Each token whose level differs from its shard's, with the base level and the current level.
+    /// The days from the current one for which every shard has levels. Those of other days are arbitrary.
+    pub unix_days: RangeInclusive<u32>,
+    /// Each token whose levels differ from its shard's, with the base levels and the current levels.
     /// `None` if a range has no label, or if there are more changes than the caller's limit.
-    pub changes: Option<Vec<(TokenHash, u8, u8)>>,
+    pub changes: Option<Vec<(TokenHash, DayLevels, DayLevels)>>,
 }
 
 /// The levels of a range of buckets at the position of [`Store::begin_shard`].
@@ -45,31 +48,11 @@ pub struct ShardScan {
 }
 
 impl ShardScan {
-    /// Returns every level above 0, in no order, or `None` if the build has been cancelled. It blocks.
-    pub fn read_levels(&self) -> Option<Vec<(TokenHash, u8)>> {
-        let state = self.state.upgrade()?;
-        let (scorer, unix_day, generation) = state.read_shards(|shards, progress| {
-            Some((
-                progress.scorer.clone()?,
-                shards.builds.get(&self.id)?.unix_day,
-                shards.staging.get_visible_generation(Some(self.id)),
-            ))
-        })??;
-        let mut levels = Vec::new();
-        let prefixes = convert_to_prefixes(&self.buckets);
-        state.index.scan_prefixes(prefixes, |hash, features| {
-            if generation.filter_entry(Some(features)).is_none() {
-                return;
-            }
-            levels.push((hash, scorer.compute_level(Some(features), unix_day).value()));
-        });
-        // An open build tracks every token that has changed, even if its level has changed back.
-        let changes =
-            state.read_shards(|shards, _| Some(shards.builds.get(&self.id)?.changes.clone()))??;
-        levels.retain(|(hash, _)| !changes.contains_key(hash));
-        let base_levels = changes.into_iter().map(|(hash, (base, _))| (hash, base));
-        levels.extend(base_levels.filter(|&(_, level)| level > 0));
-        Some(levels)
+    /// Returns the levels of every live token, in no order, or `None` if the build has been cancelled. It blocks.
+    pub fn read_levels(&self) -> Option<Vec<(TokenHash, DayLevels)>> {
+        self.state
+            .upgrade()?
+            .read_shard_levels(self.id, &self.buckets)
     }
 }
 
@@ -102,7 +85,7 @@ impl Store {
         self.commit_as_leader(operation).await.map(drop)
     }
 
-    /// Fixes the levels of `buckets` on the current day, for a new shard. Lookups and
+    /// Fixes the levels of `buckets` on the current day and the following ones, for a new shard. Lookups and
     /// [`Store::read_changes`] are unaffected until [`Store::commit_shard`]. Uncommitted builds
     /// that overlap `buckets` are cancelled. Fails unless this node leads, and while
     /// [`Store::is_expiry_uncertain`] has been true for some seconds.
@@ -125,7 +108,7 @@ impl Store {
         Ok(ShardScan { buckets, id, state })
     }
 
-    /// Gives the buckets of `scan` its day and `label`. Returns `false` if it has been cancelled.
+    /// Gives the buckets of `scan` its levels and `label`. Returns `false` if it has been cancelled.
     pub async fn commit_shard(
         &self,
         scan: &ShardScan,
@@ -135,7 +118,7 @@ impl Store {
             .await
     }
 
-    /// Removes every label. The levels of buckets without one follow the leader's current day.
+    /// Removes every label.
     pub async fn discard_shards(&self) -> Result<(), StoreError> {
         self.commit_as_leader(Operation::DiscardShards)
             .await
@@ -152,7 +135,7 @@ impl Store {
     }
 
     /// Reads this node's applied state, without contacting another node. Fails while its
-    /// levels are unknown, as during a mass expiry, so that none is published.
+    /// levels are unknown, as during a mass expiry at another time than midnight, so that none is published.
     pub async fn read_changes(&self, limit: usize) -> Result<Changes, StoreError> {
         let current = self.inner.node.get_replica()?.storage.machine.get_current();
         if current.progress.get_usable_scorer().is_none() || current.state.has_expiry_backlog() {
@@ -179,6 +162,40 @@ impl Store {
 }
 
 impl State {
+    pub(crate) fn read_shard_levels(
+        &self,
+        id: BuildId,
+        buckets: &Range<u16>,
+    ) -> Option<Vec<(TokenHash, DayLevels)>> {
+        let (scorer, unix_days, generation) = self.read_shards(|shards, progress| {
+            Some((
+                progress.scorer.clone()?,
+                progress.unix_day..=shards.builds.get(&id)?.get_last_day(),
+                shards.staging.get_visible_generation(Some(id)),
+            ))
+        })??;
+        let mut levels = Vec::new();
+        let timelines = self.timelines.copy_buckets(buckets.clone());
+        let prefixes = convert_to_prefixes(buckets);
+        self.index.scan_prefixes(prefixes, |hash, features| {
+            if generation.filter_entry(Some(features)).is_none() {
+                return;
+            }
+            let timeline = timelines.get(&hash).cloned().unwrap_or_default();
+            levels.push((
+                hash,
+                timeline.compute_day_levels(&scorer, Some(features), unix_days.clone()),
+            ));
+        });
+        // An open build tracks every token that has changed, even if its level has changed back.
+        let changes =
+            self.read_shards(|shards, _| Some(shards.builds.get(&id)?.changes.clone()))??;
+        levels.retain(|(hash, _)| !changes.contains_key(hash));
+        let base_levels = changes.into_iter().map(|(hash, (base, _))| (hash, base));
+        levels.extend(base_levels.filter(|&(_, levels)| levels != DayLevels::default()));
+        Some(levels)
+    }
+
     pub(crate) fn read_changes(&self, limit: usize) -> Option<Changes> {
         self.read_shards(|all_shards, progress| {
             let (mut shards, mut end) = (Vec::new(), 0);
@@ -195,9 +212,10 @@ impl State {
                 .values()
                 .filter(|build| build.label.is_some());
             let change_count: usize = committed.clone().map(|build| build.changes.len()).sum();
+            let last_day = committed.clone().map(Build::get_last_day).min();
             let changes = committed
                 .flat_map(|build| &build.changes)
-                .map(|(&hash, &(base_level, level))| (hash, base_level, level));
+                .map(|(&hash, &(base_levels, levels))| (hash, base_levels, levels));
             let is_complete = shards.iter().all(|(_, label)| label.is_some());
             Changes {
                 position: progress.get_position(),
@@ -206,6 +224,7 @@ impl State {
                     .filter(|build| all_shards.staging.is_outdated(build.id))
                     .flat_map(|build| build.ranges.clone())
                     .collect(),
+                unix_days: progress.unix_day..=last_day.unwrap_or(progress.unix_day),
                 changes: (is_complete && change_count <= limit).then(|| changes.collect()),
                 shards,
             }

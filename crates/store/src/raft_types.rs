@@ -177,6 +177,7 @@ pub(crate) enum Operation {
     CommitStaged {
         log_index: u64,
     },
+    StartLookAhead,
 }
 
 impl Operation {

@@ -334,13 +334,19 @@ impl Store {
             .map_err(Unavailability::from)?)
     }
 
-    /// Sets `levels[i]` to the member's level, 0 to 4, for `tokens[i]`. It never blocks.
+    /// Sets `levels[i]` to the member's level, 0 to 4, for `tokens[i]` at `unix_ms`, a result of
+    /// [`Store::resolve_time`]. It never waits for I/O.
     ///
     /// The levels reflect every write acknowledged at least [`crate::LEASE_DURATION`] ago.
     ///
     /// # Panics
     /// If `tokens` and `levels` differ in length.
-    pub fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> Result<(), Stale> {
+    pub fn look_up_levels(
+        &self,
+        unix_ms: u64,
+        tokens: &[Token],
+        levels: &mut [u8],
+    ) -> Result<(), Stale> {
         if !self.inner.node.can_give_levels()
             || self.is_expiry_uncertain()
             || self.awaits_witness_after_isolation()
@@ -357,7 +363,7 @@ impl Store {
                 .as_ref()
                 .filter(|_| !state.has_overdue_expiry_backlog())
                 .ok_or(Stale)?
-                .look_up_levels(&state.index, tokens, levels);
+                .look_up_levels(state, unix_ms, tokens, levels);
             Ok(())
         })?
     }

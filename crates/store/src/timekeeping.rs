@@ -3,11 +3,11 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
+use nilhaven_scoring::ScorerSettings;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
@@ -19,8 +19,9 @@ use crate::report::{ReportRecord, ReportState};
 use crate::storage::schema::Progress;
 use crate::store::Store;
 
-/// How long after midnight a shard may have the previous day: two rotations of the shards.
-const MAX_SHARD_LAG_MS: i64 = 2 * 3_600_000;
+/// How far a batch's timestamp may be from the store's time, and still select the levels. Clocks that
+/// differ by this much count as agreeing, and their holders must select the same day.
+const MAX_BATCH_OFFSET_MS: u64 = 30_000;
 /// How long after its expiry time a report may still count on a node that answers lookups.
 const MAX_EXPIRY_LAG_MS: i64 = 5_000;
 /// The same limit for a node that is to begin answering.
@@ -44,6 +45,8 @@ pub(crate) struct ExpiryCheck {
     leader_offset_ms: AtomicU64,
     /// The boot time since which the check has failed, or 0.
     failing_since_ms: AtomicU64,
+    /// The earliest Unix time that the present may have, minus the boot time. 0 until it is known.
+    earliest_offset_ms: AtomicI64,
 }
 
 impl ExpiryCheck {
@@ -82,7 +85,20 @@ impl Store {
         check.leader_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
-    /// Returns whether a report's expiry is overdue, or its state or level depends on a time that
+    /// Returns the time whose levels answer a batch with the timestamp `batch_unix_ms`. That is the
+    /// timestamp, so that all members change their levels in the same batch, unless the store's time
+    /// contradicts it. A time that is in doubt counts as the earliest possible one, which hides no report.
+    pub fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
+        let check = &self.inner.node.expiry_check;
+        let own_ms = get_boot_time_ms()
+            .saturating_add_signed(check.earliest_offset_ms.load(Ordering::Relaxed));
+        match batch_unix_ms.abs_diff(own_ms) {
+            ..=MAX_BATCH_OFFSET_MS => batch_unix_ms,
+            _ => own_ms,
+        }
+    }
+
+    /// Returns whether an unscheduled report's expiry is overdue, or its state or level depends on a time that
     /// is in doubt. The node then is not ready and answers no lookup, and as leader builds no shard.
     pub fn is_expiry_uncertain(&self) -> bool {
         self.inner.node.expiry_check.is_failing()
@@ -124,6 +140,10 @@ impl Store {
 pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
     let check = &node.expiry_check;
     let (time_range, time_ms) = (check.read_time_range(), node.get_unix_time_ms());
+    if let Some(earliest_ms) = time_range.as_ref().map(|range| *range.start()).or(time_ms) {
+        let offset_ms = earliest_ms.saturating_sub_unsigned(get_boot_time_ms());
+        check.earliest_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
     let mut lag_ms = match node.is_ready() {
         true => MAX_EXPIRY_LAG_MS,
         false => MAX_INITIAL_EXPIRY_LAG_MS,
@@ -149,11 +169,11 @@ fn has_decay(progress: &Progress) -> bool {
         && (progress.scorer.as_ref()).is_some_and(ScorerSettings::depends_on_day)
 }
 
-/// Returns whether the state is that of a time at most `lag_ms` before `time_ms`.
+/// Returns whether the state gives the levels of a time at most `lag_ms` before `time_ms`.
 fn is_valid_at(progress: &Progress, time_ms: i64, lag_ms: i64) -> bool {
     let is_day_outdated =
         progress.is_day_outdated(time_ms) && progress.is_day_outdated(time_ms - lag_ms);
-    progress.has_expired_through(time_ms - lag_ms)
+    progress.has_scheduled_through(time_ms - lag_ms)
         && !progress.is_cursor_ahead_of(time_ms)
         && !(has_decay(progress) && is_day_outdated)
 }
@@ -190,17 +210,26 @@ pub(crate) async fn discard_uncertain_shards(node: &Node, replica: &Replica) {
     }
 }
 
-/// Commits empty commands while expiry is due or the logged day is outdated.
+/// Commits empty commands while a cursor is to move or the logged day is outdated.
 pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
+    let machine = &replica.storage.machine;
+    let lacks_look_ahead = machine.inspect_progress(|progress| progress.look_ahead.is_none());
+    if lacks_look_ahead && node.has_lease() && node.history.is_current() {
+        let _ = replica
+            .commit_operation(node, Operation::StartLookAhead)
+            .await;
+    }
     let mut command_count = 1;
     loop {
         let command = replica.create_command(node, Arc::default());
-        let machine = &replica.storage.machine;
         // Only a command ends a backlog, even if the clock has been corrected so that nothing is due.
         let has_backlog = machine.get_current().state.has_expiry_backlog();
         let is_needed = machine.inspect_progress(|progress| {
             command.unix_time_ms.is_some_and(|time_ms| {
-                has_backlog || progress.is_expiry_due(time_ms) || progress.is_day_outdated(time_ms)
+                has_backlog
+                    || progress.is_expiry_due(time_ms)
+                    || progress.is_look_ahead_due(time_ms)
+                    || progress.is_day_outdated(time_ms)
             })
         });
         // Without the lease check, an isolated leader would add an entry on every pass.
@@ -219,38 +248,5 @@ pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
         }
         // A backlog can outlast every pass of the maintenance, and the shards still have its reports.
         discard_uncertain_shards(node, replica).await;
-    }
-}
-
-/// Discards the shards if one has decayed levels of a day that their rotation does not explain:
-/// it was built under a wrong clock, or before a long outage. The publisher then builds new ones.
-pub(crate) async fn discard_misdated_shards(node: &Node, replica: &Replica) {
-    let current = replica.storage.machine.get_current();
-    let scorer = current.progress.scorer.as_ref();
-    let Some(time_ms) = node.get_unix_time_ms().filter(|&time_ms| {
-        scorer.is_some_and(ScorerSettings::depends_on_day)
-            && !current.progress.is_day_outdated(time_ms)
-    }) else {
-        return;
-    };
-    let earliest_day = convert_to_unix_day(time_ms.saturating_sub(MAX_SHARD_LAG_MS).max(0) as u64);
-    // The read waits for any transaction, so it must not run on the store's thread.
-    let find_misdated = move || {
-        current.state.read_shards(|shards, progress| {
-            let mut days = shards.builds.values().map(|build| build.unix_day);
-            days.find(|day| !(earliest_day..=progress.unix_day).contains(day))
-        })?
-    };
-    if let Ok(Some(shard_unix_day)) = tokio::task::spawn_blocking(find_misdated).await
-        && node.has_lease()
-        && (replica
-            .commit_operation(node, Operation::DiscardShards)
-            .await)
-            .is_ok()
-    {
-        tracing::info!(
-            shard_unix_day,
-            "discarded standby shards with the levels of another day"
-        );
     }
 }

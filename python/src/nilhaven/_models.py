@@ -64,6 +64,7 @@ class VerdictResponse:
 
     `members_counted` of the consortium's `member_count` members have their reports in the sums,
     and `responders` of those answered live. Unless `complete`, `clear` may miss a report.
+    With `may_include_expired`, a covered member's report may count after its expiry.
     """
 
     query_id: UUID
@@ -74,6 +75,7 @@ class VerdictResponse:
     members_counted: int
     member_count: int
     complete: bool
+    may_include_expired: bool = False
 
     def __str__(self) -> str:
         prefix = "" if self.complete else "incomplete: "
@@ -236,4 +238,5 @@ def decode_query_response(body: JsonObject) -> VerdictResponse | Refusal:
         members_counted=body["members_counted"],
         member_count=body["member_count"],
         complete=body["complete"],
+        may_include_expired=body.get("may_include_expired", False),
     )

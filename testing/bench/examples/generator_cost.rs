@@ -65,6 +65,7 @@ impl MemberBackend for DelayBackend {
         Ok(QueryOutcome::Verdict {
             responders: 40,
             members_counted: 40,
+            may_include_expired: false,
             member_count: 40,
             min_responders: 20,
             identifiers: vec![result; query.identifiers.len()],

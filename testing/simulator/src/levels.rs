@@ -35,7 +35,7 @@ impl LevelSource for SimulatedLevels {
         true
     }
 
-    fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> bool {
+    fn look_up_levels(&self, _unix_ms: u64, tokens: &[Token], levels: &mut [u8]) -> bool {
         let reported_levels = *self.levels.lock().expect("no thread has panicked");
         for (token, level) in tokens.iter().zip(levels) {
             let index = self

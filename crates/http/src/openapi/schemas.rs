@@ -155,6 +155,10 @@ fn build_query_schemas() -> Value {
         "members_counted": describe_count("Members whose reports are in the sums, live or covered."),
         "member_count": describe_count("Members in the manifest."),
         "complete": describe_type("boolean", "Whether `members_counted` equals `member_count`."),
+        "may_include_expired": describe_type(
+            "boolean",
+            "Present if a member is covered: its reports can count until the midnight UTC after their expiry.",
+        ),
         "identifiers": describe_nonempty_array("IdentifierEntry", MAX_QUERY_IDENTIFIERS),
     });
     let refusal = json!({
@@ -198,7 +202,7 @@ fn build_query_schemas() -> Value {
                 },
             },
         },
-        "VerdictResponse": describe_object(verdict, &[]),
+        "VerdictResponse": describe_object(verdict, &["may_include_expired"]),
         "RefusalResponse": describe_object(refusal, &[]),
         "IdentifierEntry": {
             "oneOf": [reference_schema("IdentifierResult"), reference_schema("SkippedIdentifier")],

@@ -227,6 +227,7 @@ fn build_response(
         QueryOutcome::Verdict {
             responders,
             members_counted,
+            may_include_expired,
             member_count,
             min_responders,
             identifiers,
@@ -248,6 +249,7 @@ fn build_response(
                 responders,
                 min_responders,
                 members_counted,
+                may_include_expired,
                 member_count,
                 is_complete: members_counted == member_count,
                 identifiers: entries,

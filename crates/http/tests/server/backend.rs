@@ -152,6 +152,7 @@ impl MemberBackend for MockBackend {
         let verdict = QueryOutcome::Verdict {
             responders: 4,
             members_counted: 4,
+            may_include_expired: false,
             member_count: 4,
             min_responders: 2,
             identifiers,

@@ -44,6 +44,7 @@ async fn final_answers_have_pinned_bytes() {
     let verdict = QueryOutcome::Verdict {
         responders: 36,
         members_counted: 39,
+        may_include_expired: false,
         member_count: 40,
         min_responders: 20,
         identifiers,

@@ -197,6 +197,7 @@ mod tests {
             members_counted: 5,
             member_count: 6,
             is_complete: false,
+            may_include_expired: false,
             identifiers: Vec::new(),
         };
         assert_eq!(

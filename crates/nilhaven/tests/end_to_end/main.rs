@@ -20,6 +20,7 @@ mod launcher;
 mod lost_disks;
 mod maintenance;
 mod member_clocks;
+mod midnight;
 mod privacy;
 mod publishing;
 mod quotas;

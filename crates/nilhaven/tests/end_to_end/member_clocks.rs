@@ -20,12 +20,12 @@ const AGGREGATORS: [&str; 3] = ["a0", "a1", "a2"];
 const OBSERVATION_TIME: Duration = Duration::from_secs(4);
 
 /// Restarts node `name` with a wall clock error of `offset`, and waits until it listens.
-fn restart_with_clock_error(cluster: &TestCluster, name: &str, offset: SignedDuration) {
+pub fn restart_with_clock_error(cluster: &TestCluster, name: &str, offset: SignedDuration) {
     cluster.processes.kill_node(name).unwrap();
     start_with_clock_error(cluster, name, offset);
 }
 
-fn start_with_clock_error(cluster: &TestCluster, name: &str, offset: SignedDuration) {
+pub fn start_with_clock_error(cluster: &TestCluster, name: &str, offset: SignedDuration) {
     let path = &cluster.file.find_node(name).unwrap().config;
     let offset_ms = Some(offset.as_millis() as i64);
     if name.starts_with('m') {

@@ -29,8 +29,14 @@ pub trait LevelSource: Send {
     /// Returns whether the node may answer batches.
     fn is_ready(&self) -> bool;
 
-    /// Writes the level of each of `tokens` to `levels`. Returns false if they may be out of date.
-    fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> bool;
+    /// Returns the time whose levels answer a batch with the timestamp `batch_unix_ms`. It differs only
+    /// if the member's own time contradicts the committee's clock.
+    fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
+        batch_unix_ms
+    }
+
+    /// Writes the level of each of `tokens` at `unix_ms` to `levels`. Returns false if they may be out of date.
+    fn look_up_levels(&self, unix_ms: u64, tokens: &[Token], levels: &mut [u8]) -> bool;
 
     /// Returns how long the reply to a batch that arrives at `now` is held. Only tests delay replies.
     fn sample_reply_delay(&mut self, _now: Micros) -> Micros {
@@ -157,6 +163,7 @@ impl Responder {
         let mut opened = OpenedBatch {
             batch,
             secrets,
+            unix_ms: self.levels.resolve_time(batch.unix_ms),
             digest: batch.compute_digest(&version.consortium.hash),
             sum_keys: secrets.sealing_key.derive_sum_keys(&batch.labels, &tokens),
             tokens,
@@ -165,7 +172,10 @@ impl Responder {
         let mut replies = Vec::with_capacity(1 + request.standby_requests.len());
         if request.needs_scores {
             let mut levels = vec![0; opened.tokens.len()];
-            if !self.levels.look_up_levels(&opened.tokens, &mut levels) {
+            if !self
+                .levels
+                .look_up_levels(opened.unix_ms, &opened.tokens, &mut levels)
+            {
                 return Err(DeclineCause::StaleStore);
             }
             let key_version = batch.get_flag_key_version(context.member);
@@ -205,6 +215,8 @@ impl Responder {
 struct OpenedBatch<'a> {
     batch: &'a Batch,
     secrets: &'a MemberSecrets,
+    /// The result of [`LevelSource::resolve_time`].
+    unix_ms: u64,
     /// Computed locally: the words of two token lists under one digest would reveal levels.
     digest: [u8; 32],
     tokens: Vec<Token>,
@@ -235,7 +247,8 @@ impl OpenedBatch<'_> {
         else {
             return StandbyReply::UnknownVersion;
         };
-        let encoded = version.encode_answer(&self.digest, &self.tokens, &self.sum_keys);
+        let encoded =
+            version.encode_answer(&self.digest, self.unix_ms, &self.tokens, &self.sum_keys);
         match request.part {
             Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.bytes).into()),
             Part::Words => StandbyReply::Words(Words {

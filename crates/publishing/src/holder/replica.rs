@@ -48,6 +48,7 @@ impl Version {
             VersionId(id.0),
             seed,
             self.metadata.flag_key.clone(),
+            self.metadata.unix_days.clone(),
             slots.into(),
             self.payload.part.clone(),
         )

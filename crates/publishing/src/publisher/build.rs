@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nilhaven_crypto::TokenHash;
-use nilhaven_standby::{BuildError, build_shard, compute_table_bytes};
+use nilhaven_standby::{BuildError, DayLevels, build_shard, compute_table_bytes};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,10 @@ pub struct BuiltShard {
 
 impl ShardBuild {
     /// Builds, encrypts and signs the table of `levels`. This takes up to a few hundred milliseconds.
-    pub fn build_shard(mut self, levels: &[(TokenHash, u8)]) -> Result<BuiltShard, BuildError> {
+    pub fn build_shard(
+        mut self,
+        levels: &[(TokenHash, DayLevels)],
+    ) -> Result<BuiltShard, BuildError> {
         if levels.len() > self.capacity {
             // The store has grown since the capacity was chosen.
             self.capacity = round_capacity(levels.len() as u64) as usize;
@@ -108,7 +111,7 @@ mod tests {
             sealer: sealer.into(),
             rng,
         };
-        let result = build.build_shard(&vec![(TokenHash([0; 12]), 0); 3_000_000]);
+        let result = build.build_shard(&vec![(TokenHash([0; 12]), 0.into()); 3_000_000]);
         assert!(matches!(result, Err(BuildError::ShardTooLarge { .. })));
     }
 }

@@ -33,7 +33,7 @@ fn compute_hash(value: impl Hash) -> u64 {
 /// has discarded a shard, or has too many changes for a version.
 fn compute_fingerprint(view: &Changes) -> Option<u64> {
     let hashes =
-        (view.changes.as_ref()?.iter()).map(|change| compute_hash((change.token, change.level)));
+        (view.changes.as_ref()?.iter()).map(|change| compute_hash((change.token, change.levels)));
     Some(hashes.fold(compute_hash(&view.shards), u64::wrapping_add))
 }
 

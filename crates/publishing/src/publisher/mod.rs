@@ -8,7 +8,7 @@ mod level_changes;
 mod shards;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use nilhaven_crypto::sharing::FlagKeys;
@@ -275,7 +275,7 @@ impl Publisher {
             build_delta(&changes, capacity, &mut context.fork_rng()).ok()
         });
         match delta {
-            Some(delta) => self.send_version(&delta, view.position, context, now),
+            Some(delta) => self.send_version(&delta, view.position, view.unix_days, context, now),
             None => self.shards.invalidate_shards(|_| true),
         }
     }
@@ -302,6 +302,7 @@ impl Publisher {
         &mut self,
         delta: &Parts,
         position: LogPosition,
+        unix_days: RangeInclusive<u32>,
         context: &mut Context,
         now: Micros,
     ) {
@@ -316,6 +317,7 @@ impl Publisher {
                 stamp: Stamp { session, sequence },
                 seed: seed.clone(),
                 flag_key: HeldFlagKey::new(&flag_keys, topology.manifest_hash, kind),
+                unix_days: unix_days.clone(),
                 shards: self.shards.list_references(kind),
             });
             let payload = (self.sealers.get(kind)).seal_payload(id, &metadata, delta.get(kind));

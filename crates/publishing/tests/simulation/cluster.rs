@@ -696,7 +696,7 @@ impl Cluster {
                 Process::Aggregator(..) => None,
             });
             let version = versions.find(|version| version.kind() == kind)?;
-            Some(version.encode_words(&[0; 32], &tokens, |_| FieldElement::ONE))
+            Some(version.encode_words(&[0; 32], 0, &tokens, |_| FieldElement::ONE))
         };
         let (table, key) = encode_words(HolderKind::Table).zip(encode_words(HolderKind::Key))?;
         let values = decode_words(&table.words, &key.words).into_iter();

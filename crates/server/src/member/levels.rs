@@ -45,8 +45,12 @@ impl LevelSource for StoredLevels {
         true
     }
 
-    fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> bool {
-        let result = self.store.look_up_levels(tokens, levels);
+    fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
+        self.store.resolve_time(batch_unix_ms)
+    }
+
+    fn look_up_levels(&self, unix_ms: u64, tokens: &[Token], levels: &mut [u8]) -> bool {
+        let result = self.store.look_up_levels(unix_ms, tokens, levels);
         result
             .inspect_err(|_| self.controls.ready_until.store(0, Relaxed))
             .is_ok()

@@ -131,6 +131,7 @@ impl Node {
             } => Ok(QueryOutcome::Verdict {
                 responders: counts.live,
                 members_counted: counts.counted,
+                may_include_expired: counts.counted > counts.live,
                 member_count,
                 min_responders,
                 identifiers: identifiers

@@ -157,10 +157,10 @@ async fn build_shard(
 }
 
 fn convert_changes(view: nilhaven_store::Changes) -> Changes {
-    let convert_change = |(token, base_level, level)| LevelChange {
+    let convert_change = |(token, base_levels, levels)| LevelChange {
         token,
-        base_level,
-        level,
+        base_levels,
+        levels,
     };
     Changes {
         position: convert_position(view.position),
@@ -169,6 +169,7 @@ fn convert_changes(view: nilhaven_store::Changes) -> Changes {
         shards: (view.shards.into_iter())
             .map(|(buckets, label)| (buckets, label.and_then(|label| label.try_into().ok())))
             .collect(),
+        unix_days: view.unix_days,
         changes: (view.changes).map(|changes| changes.into_iter().map(convert_change).collect()),
     }
 }

@@ -100,17 +100,19 @@ fn view_of_every_hit_is_distributed_like_that_of_a_miss() {
     let mut rng = StdRng::seed_from_u64(1);
     let [miss, unblinded_miss] = sample_views([None, None], &mut rng);
     for codes in [
-        [Some(0), None],
-        [Some(3), None],
+        [Some(4), None],
+        [Some(7), None],
         [None, Some(12)],
         [None, Some(15)],
-        [Some(1), Some(6)],
+        [Some(5), Some(10)],
     ] {
         let [hit, unblinded_hit] = sample_views(codes, &mut rng);
         assert_eq!(hit.find_difference(&miss), None, "codes {codes:?}");
         // Positive control.
         assert!(unblinded_hit.find_difference(&unblinded_miss).is_some());
     }
+    let [expired_hit, _] = sample_views([Some(0), Some(7)], &mut rng);
+    assert_eq!(expired_hit.find_difference(&miss), None);
 }
 
 #[test]
@@ -143,7 +145,7 @@ fn replay_across_versions_reveals_hits_only_if_the_seed_is_reused() {
 #[test]
 fn hits_and_misses_both_fail_rarely() {
     let mut rng = StdRng::seed_from_u64(3);
-    for codes in [[None, None], [Some(1), Some(6)]] {
+    for codes in [[None, None], [Some(5), Some(10)]] {
         let [table, key] = generate_outputs(codes, 10_000, &mut rng);
         let (mut token_count, mut failure_count, mut has_empty_view) = (0, 0, false);
         while !has_empty_view {

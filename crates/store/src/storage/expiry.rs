@@ -13,17 +13,18 @@ use itertools::Itertools;
 use super::engine::convert_error;
 use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress};
 use super::state::{RECORDS, State};
+use super::timeline::DAY_MS;
 use super::transaction::Transaction;
 use crate::codec::create_corruption_error;
 use crate::raft_types::Operation;
 use crate::report::{ReportState, StoredReport};
 
 /// Bounds the work of one log entry.
-const MAX_REPORTS_PER_UPDATE: usize = 1024;
+pub(super) const MAX_REPORTS_PER_UPDATE: usize = 1024;
 /// The cursor moves back only if the clock is behind it by more than this, so that a small skew
 /// between two leaders revives nothing.
 pub(super) const CLOCK_TOLERANCE_MS: i64 = 60_000;
-/// The age of a backlog at which lookups fail. Failing earlier would gain nothing, because holders
+/// The age of a backlog of unscheduled reports at which lookups fail. Failing earlier would gain nothing, because holders
 /// answer for this long after a withdrawal.
 const MAX_BACKLOG_AGE_MS: u64 = 3_000;
 
@@ -66,10 +67,10 @@ impl Progress {
             .is_some_and(|cursor| cursor.expires_at_ms > limit_ms)
     }
 
-    /// Returns 0 unless a command at `unix_time_ms` has left reports to later ones, and otherwise
+    /// Returns 0 unless a command at `unix_time_ms` has left unscheduled reports to later ones, and otherwise
     /// for how long the first has been due. A revival counts as due for ever.
     pub(super) fn get_backlog_age_ms(&self, unix_time_ms: i64) -> u64 {
-        match self.next_expiry_ms {
+        match self.get_unscheduled_expiry_ms() {
             _ if self.is_cursor_ahead_of(unix_time_ms) => u64::MAX,
             Some(due_ms) if due_ms <= unix_time_ms => unix_time_ms.abs_diff(due_ms).max(1),
             _ => 0,
@@ -78,12 +79,19 @@ impl Progress {
 }
 
 impl State {
-    /// Returns whether the cursor has stopped short of the logged time, so that levels must not be published.
-    pub(crate) fn has_expiry_backlog(&self) -> bool {
-        self.backlog_age_ms.load(Ordering::Acquire) > 0
+    pub(super) fn set_next_expiry(&self, progress: &Progress) {
+        let time_ms = progress.next_expiry_ms.unwrap_or(i64::MAX);
+        self.next_expiry_ms.store(time_ms, Ordering::Release);
     }
 
-    /// Returns whether that backlog is older than [`MAX_BACKLOG_AGE_MS`], so that lookups must fail.
+    /// Returns whether the cursor has stopped short of reports that the standby tables still count, so
+    /// that levels must not be published.
+    pub(crate) fn has_expiry_backlog(&self) -> bool {
+        self.backlog_age_ms.load(Ordering::Acquire) > 0
+            || self.has_intraday_backlog.load(Ordering::Acquire)
+    }
+
+    /// Returns whether unscheduled reports have been due for over [`MAX_BACKLOG_AGE_MS`], so that lookups must fail.
     pub(crate) fn has_overdue_expiry_backlog(&self) -> bool {
         self.backlog_age_ms.load(Ordering::Acquire) > MAX_BACKLOG_AGE_MS
     }
@@ -96,6 +104,7 @@ impl Transaction<'_> {
             return ReportState::Live;
         };
         self.pending_rows.insert(entry.to_key(), Some(Vec::new()));
+        self.progress.add_to_look_ahead(&entry);
         if self
             .progress
             .expiry_cursor
@@ -112,10 +121,27 @@ impl Transaction<'_> {
         ReportState::Live
     }
 
-    /// Moves the cursor towards `unix_time_ms`, by a bounded number of reports.
+    /// Moves both cursors towards `unix_time_ms`, by a bounded number of reports.
     pub(super) fn update_expiry(&mut self, unix_time_ms: i64) -> io::Result<()> {
+        let midnight_ms = i64::from(self.progress.unix_day) * DAY_MS;
+        let is_intraday = self.progress.has_expired_through(midnight_ms);
+        self.is_advancing_time = !self.progress.is_cursor_ahead_of(unix_time_ms);
+        self.move_expiry_cursor(unix_time_ms)?;
+        self.update_look_ahead(unix_time_ms)?;
+        self.refresh_timelines()?;
+        self.is_advancing_time = false;
+        self.backlog_age_ms = self.progress.get_backlog_age_ms(unix_time_ms);
+        self.has_intraday_backlog = is_intraday && !self.progress.has_expired_through(unix_time_ms);
+        // A backlog ends only with the commit, which updates the index.
+        (self.state.backlog_age_ms).fetch_max(self.backlog_age_ms, Ordering::AcqRel);
+        (self.state.has_intraday_backlog).fetch_or(self.has_intraday_backlog, Ordering::AcqRel);
+        Ok(())
+    }
+
+    fn move_expiry_cursor(&mut self, unix_time_ms: i64) -> io::Result<()> {
+        let cursor = self.progress.expiry_cursor.as_ref();
         if self.progress.is_cursor_ahead_of(unix_time_ms) {
-            let entries = self.list_expiry_entries(Direction::Backward)?;
+            let entries = self.list_expiry_entries(cursor, Direction::Backward)?;
             // A retraction may have deleted the entry at the cursor.
             self.progress.expiry_cursor = entries.first().cloned();
             for (position, entry) in entries.iter().enumerate().take(MAX_REPORTS_PER_UPDATE) {
@@ -127,7 +153,7 @@ impl Transaction<'_> {
                 self.progress.expiry_cursor = entries.get(position + 1).cloned();
             }
         } else if self.progress.is_expiry_due(unix_time_ms) {
-            let entries = self.list_expiry_entries(Direction::Forward)?;
+            let entries = self.list_expiry_entries(cursor, Direction::Forward)?;
             // A retraction may have deleted the entry that was due.
             self.progress.next_expiry_ms = entries.first().map(|next| next.expires_at_ms);
             for (position, entry) in entries.iter().enumerate().take(MAX_REPORTS_PER_UPDATE) {
@@ -140,9 +166,6 @@ impl Transaction<'_> {
                 self.progress.expiry_cursor = Some(entry.clone());
             }
         }
-        self.backlog_age_ms = self.progress.get_backlog_age_ms(unix_time_ms);
-        // The backlog ends only with the commit, which updates the index.
-        (self.state.backlog_age_ms).fetch_max(self.backlog_age_ms, Ordering::AcqRel);
         Ok(())
     }
 
@@ -153,14 +176,14 @@ impl Transaction<'_> {
         self.write_record(report_id, record, new_state)
     }
 
-    /// Lists the stored and pending entries nearest to the cursor, one more than an update handles.
-    fn list_expiry_entries(&self, direction: Direction) -> io::Result<Vec<ExpiryEntry>> {
+    /// Lists the stored and pending entries nearest to `cursor`, one more than an update handles.
+    pub(super) fn list_expiry_entries(
+        &self,
+        cursor: Option<&ExpiryEntry>,
+        direction: Direction,
+    ) -> io::Result<Vec<ExpiryEntry>> {
         const LIMIT: usize = MAX_REPORTS_PER_UPDATE + 1;
-        let cursor_key = self
-            .progress
-            .expiry_cursor
-            .as_ref()
-            .map_or(vec![EXPIRY_PREFIX], ExpiryEntry::to_key);
+        let cursor_key = cursor.map_or(vec![EXPIRY_PREFIX], ExpiryEntry::to_key);
         let range = match direction {
             Direction::Forward => (
                 Bound::Excluded(cursor_key),
@@ -203,7 +226,7 @@ impl Transaction<'_> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Direction {
+pub(super) enum Direction {
     Forward,
     Backward,
 }

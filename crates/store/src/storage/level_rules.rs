@@ -1,23 +1,24 @@
-//! The conversion of index entries to levels, as lookups read it without a lock.
+//! The conversion of index entries to levels, as lookups read it without waiting for a transaction.
+
+use std::sync::atomic::Ordering;
 
 use nilhaven_crypto::Token;
-use nilhaven_index::Index;
-use nilhaven_scoring::ScorerSettings;
+use nilhaven_index::Features;
+use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 
 use super::schema::Progress;
-use super::shards::{BUCKET_COUNT, Shards, select_bucket};
+use super::shards::Shards;
 use super::staging::Visibility;
+use super::state::State;
 
 /// Tokens whose index entries are on the stack at a time.
 const LOOKUP_GROUP_SIZE: usize = 128;
 
-/// An immutable copy of the replicated scorer and of each bucket's day.
+/// An immutable copy of the replicated scorer and day.
 pub(crate) struct LevelRules {
     scorer: ScorerSettings,
     visibility: Visibility,
-    current_day: u32,
-    /// `None` if every bucket has `current_day`, which saves a lookup one cache miss per token.
-    bucket_days: Option<Box<[u32]>>,
+    logged_day: u32,
 }
 
 impl Progress {
@@ -32,41 +33,49 @@ impl Progress {
 impl LevelRules {
     /// Returns `None` without [`Progress::get_usable_scorer`].
     pub(super) fn new(progress: &Progress, shards: &Shards) -> Option<Self> {
-        let current_day = progress.unix_day;
-        let mut bucket_days = None;
-        for (buckets, build) in shards.iter_committed() {
-            if build.unix_day != current_day {
-                let days: &mut Box<[u32]> = bucket_days
-                    .get_or_insert_with(|| vec![current_day; BUCKET_COUNT.into()].into());
-                days[usize::from(buckets.start)..buckets.end.into()].fill(build.unix_day);
-            }
-        }
         Some(Self {
             scorer: progress.get_usable_scorer()?.clone(),
             visibility: Visibility::new(shards),
-            current_day,
-            bucket_days,
+            logged_day: progress.unix_day,
         })
     }
 
-    pub(crate) fn look_up_levels(&self, index: &Index, tokens: &[Token], levels: &mut [u8]) {
+    /// Writes the levels at `unix_ms`, or at the time of `state` if that is later.
+    pub(crate) fn look_up_levels(
+        &self,
+        state: &State,
+        unix_ms: u64,
+        tokens: &[Token],
+        levels: &mut [u8],
+    ) {
         assert_eq!(
             tokens.len(),
             levels.len(),
             "tokens and levels must have equal lengths"
         );
-        let mut entries = [None; LOOKUP_GROUP_SIZE];
+        let unix_day = convert_to_unix_day(unix_ms).max(self.logged_day);
+        let unix_time_ms = i64::try_from(unix_ms).unwrap_or(i64::MAX);
+        let is_expiry_due = unix_time_ms >= state.next_expiry_ms.load(Ordering::Acquire);
+        let (mut entries, mut timelines) = ([None; LOOKUP_GROUP_SIZE], Vec::new());
         let groups = tokens.chunks(LOOKUP_GROUP_SIZE);
         for (tokens, levels) in groups.zip(levels.chunks_mut(LOOKUP_GROUP_SIZE)) {
-            index.lookup_all(tokens, &mut entries[..tokens.len()]);
+            if is_expiry_due {
+                // Before the index: see `PendingSchedules::publish_timelines`.
+                timelines.extend(
+                    tokens
+                        .iter()
+                        .map(|token| state.timelines.get(token.to_hash())),
+                );
+            }
+            state.index.lookup_all(tokens, &mut entries[..tokens.len()]);
             self.visibility.filter_entries(tokens, &mut entries);
-            for ((level, token), entry) in levels.iter_mut().zip(tokens).zip(&entries) {
-                let unix_day = self.bucket_days.as_ref().map_or(self.current_day, |days| {
-                    days[usize::from(select_bucket(token.to_hash()))]
-                });
+            for (entry, timeline) in entries.iter_mut().zip(timelines.drain(..)) {
+                *entry = timeline.project_entry(*entry, unix_time_ms);
+            }
+            for (level, entry) in levels.iter_mut().zip(&entries) {
                 *level = self
                     .scorer
-                    .compute_level(nilhaven_index::Features::select_live(*entry), unix_day)
+                    .compute_level(Features::select_live(*entry), unix_day)
                     .value();
             }
         }

@@ -12,6 +12,7 @@ pub(crate) mod initial;
 pub(crate) mod level_rules;
 pub(crate) mod log;
 mod log_database;
+mod look_ahead;
 pub(crate) mod machine;
 mod migration;
 mod pending_levels;
@@ -34,6 +35,7 @@ pub(crate) mod state;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod transaction;
 mod write_behind;
 pub(crate) mod write_monitor;

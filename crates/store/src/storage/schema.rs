@@ -3,7 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `b`, build ID | one build of a shard |
-//! | `c`, build ID, token hash | the level in that build, and the current level |
+//! | `c`, build ID, token hash | the levels by day in that build, and the current ones |
 //! | `a` | the API tokens, once one has been created |
 //! | `d`, lane, due time, hash of an identifier | empty; `d` alone marks that every row `q` has such a key |
 //! | `e`, expiry time, report ID | empty |
@@ -18,6 +18,7 @@
 //! | `s`, hash of an identifier, report ID | empty |
 //! | `t`, token | the tally of a token with several live reports |
 //! | `v`, log index | the levels of that entry that lookups do not show yet |
+//! | `u`, token hash | the timeline and the scheduled reports of a token; see [`super::look_ahead`] |
 //! | `x` | which erasures await a compaction |
 //! | 255, random bytes | not replicated; see [`super::batch_sequence`] |
 
@@ -29,6 +30,7 @@ use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use serde::{Deserialize, Serialize};
 
 use super::expiry::CLOCK_TOLERANCE_MS;
+use super::look_ahead::LookAhead;
 use super::service_levels::{QueueProgress, ServiceProgress};
 use crate::codec::create_corruption_error;
 use crate::raft_types::{LogId, LogPosition, StoredMembership};
@@ -47,6 +49,7 @@ pub(super) const DUE_TIME_PREFIX: u8 = b'd';
 pub(super) const PENDING_LEVELS_PREFIX: u8 = b'v';
 pub(super) const REPORT_PREFIX: u8 = b'r';
 pub(super) const SEARCH_PREFIX: u8 = b's';
+pub(super) const SCHEDULE_PREFIX: u8 = b'u';
 pub(super) const ERASURE_KEY: &[u8] = b"x";
 
 /// How far the state has come. It is written atomically with every change.
@@ -61,13 +64,16 @@ pub(crate) struct Progress {
     pub next_expiry_ms: Option<i64>,
     /// See [`LogPosition::epoch`].
     pub epoch: u64,
-    /// The day of the leader's clock, by which new shards and buckets without a shard are scored.
+    /// The day of the leader's clock, which is the first day of a new shard.
     pub unix_day: u32,
     /// `None` until the first leader has replicated one. Lookups fail until then.
     pub scorer: Option<ScorerSettings>,
     pub service: ServiceProgress,
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
     pub queue: QueueProgress,
+    /// `None` until `Operation::StartLookAhead`.
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    pub look_ahead: Option<LookAhead>,
 }
 
 impl Progress {

@@ -10,12 +10,14 @@ use std::ops::{Range, RangeInclusive};
 use foldhash::HashMap;
 use nilhaven_crypto::TokenHash;
 use nilhaven_index::Features;
+use nilhaven_standby::{DAY_COUNT, DayLevels};
 use serde::{Deserialize, Serialize};
 
 use super::engine::convert_error;
 use super::schema::{LEVEL_CHANGE_PREFIX, SHARD_PREFIX, STAGING_KEY};
 use super::staging::{Staging, VisibleGeneration};
 use super::state::{RECORDS, State};
+use super::timeline::Timeline;
 use super::transaction::Transaction;
 use crate::codec::{create_corruption_error, decode, encode};
 
@@ -51,12 +53,19 @@ pub(crate) struct Build {
     pub id: BuildId,
     /// The ranges of buckets that no later commit has taken over.
     pub ranges: Vec<Range<u16>>,
+    /// The first of the [`DAY_COUNT`] days whose levels the build has.
     pub unix_day: u32,
     /// `None` until the build is committed.
     pub label: Option<ShardLabel>,
-    /// The base level and the current level, on `unix_day`, of each token that has changed.
+    /// The base levels and the current levels of each token that has changed.
     #[serde(skip)]
-    pub changes: HashMap<TokenHash, (u8, u8)>,
+    pub changes: HashMap<TokenHash, (DayLevels, DayLevels)>,
+}
+
+impl Build {
+    pub(crate) fn get_last_day(&self) -> u32 {
+        self.unix_day.saturating_add(DAY_COUNT as u32 - 1)
+    }
 }
 
 /// Each bucket is in at most one committed build and one open build.
@@ -87,7 +96,7 @@ impl Shards {
             build
                 .ok_or_else(|| create_corruption_error("a level change has no shard"))?
                 .changes
-                .insert(hash, decode(&value)?);
+                .insert(hash, decode_change(&value)?);
         }
         shards.index_builds();
         Ok(shards)
@@ -126,6 +135,14 @@ impl Shards {
                 self.ranges.insert(key, (range.end, build.id));
             }
         }
+    }
+}
+
+fn decode_change(value: &[u8]) -> io::Result<(DayLevels, DayLevels)> {
+    match *value {
+        // Up to directory format 3, a build had one day.
+        [base_level, level] => Ok((base_level.into(), level.into())),
+        _ => decode(value),
     }
 }
 
@@ -182,8 +199,35 @@ impl Transaction<'_> {
         self.finish_shard_update();
     }
 
+    /// Sets the current day. Changes are not tracked for past days, so the shards are discarded if the day
+    /// moves back, as they are if one has no levels for it.
+    pub(super) fn set_day(&mut self, unix_day: u32) {
+        let previous_day = std::mem::replace(&mut self.progress.unix_day, unix_day);
+        if unix_day == previous_day {
+            return;
+        }
+        self.are_rules_changed = true;
+        let mut builds = self.shards.builds.values();
+        if unix_day < previous_day || builds.any(|build| build.get_last_day() < unix_day) {
+            self.discard_shards();
+        }
+    }
+
     /// Records a change of one token's index entry in the builds that contain the token.
     pub(super) fn track_change(&mut self, hash: TokenHash, entries: [Option<Features>; 2]) {
+        if !self.shards.builds.is_empty() {
+            let timeline = self.get_timeline(hash);
+            self.track_levels(hash, entries, [&timeline; 2]);
+        }
+    }
+
+    /// `entries` and `timelines` are the token's previous and new ones.
+    pub(super) fn track_levels(
+        &mut self,
+        hash: TokenHash,
+        entries: [Option<Features>; 2],
+        timelines: [&Timeline; 2],
+    ) {
         let Some(scorer) = &self.progress.scorer else {
             return;
         };
@@ -194,15 +238,24 @@ impl Transaction<'_> {
                 continue;
             };
             let entries = entries.map(|entry| generation.filter_entry(entry));
-            let [previous_level, level] =
-                entries.map(|entry| scorer.compute_level(entry, build.unix_day).value());
-            if previous_level == level {
+            let unix_days = self.progress.unix_day..=build.get_last_day();
+            let [previous_levels, levels] = [0, 1].map(|index| {
+                timelines[index].compute_day_levels(scorer, entries[index], unix_days.clone())
+            });
+            // A concurrent scan can combine an earlier timeline with a later index entry. The result is
+            // right only if nothing but the time has changed in between.
+            let may_be_misread = !is_committed
+                && !self.is_advancing_time
+                && timelines.iter().any(|timeline| !timeline.is_empty());
+            if previous_levels == levels && !may_be_misread {
                 continue;
             }
             let tracked = build.changes.remove(&hash);
-            let base_level = tracked.map_or(previous_level, |(base_level, _)| base_level);
+            let base_levels = tracked.map_or(previous_levels, |(base_levels, _)| {
+                DayLevels::from_fn(unix_days, |unix_day| base_levels.get_level(unix_day))
+            });
             // A concurrent scan of an open build may have read a level that has changed back since.
-            let change = (base_level != level || !is_committed).then_some((base_level, level));
+            let change = (base_levels != levels || !is_committed).then_some((base_levels, levels));
             build.changes.extend(change.map(|change| (hash, change)));
             self.pending_rows.insert(
                 create_change_key(build.id, hash),

@@ -7,7 +7,7 @@
 use std::io;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -31,6 +31,7 @@ use super::schema::{
 };
 use super::scoring_queue::LaneStarts;
 use super::shards::Shards;
+use super::timeline::Timelines;
 use super::write_behind::WriteBehindDatabase;
 use crate::api_tokens::table::TokenTable;
 use crate::codec::{create_corruption_error, decode, encode};
@@ -100,6 +101,9 @@ impl Drop for DeferredRemoval {
 
 pub(crate) struct State {
     pub index: Index,
+    pub timelines: Timelines,
+    /// [`Progress::next_expiry_ms`], or `i64::MAX`. Lookups before that time need no timeline.
+    pub(super) next_expiry_ms: AtomicI64,
     /// `None` until the levels are known.
     pub rules: ArcSwapOption<LevelRules>,
     /// The shards at the last applied entry. A transaction holds the lock, and leaves `None` if it fails.
@@ -108,6 +112,8 @@ pub(crate) struct State {
     pub level_change_count: AtomicUsize,
     /// [`Progress::get_backlog_age_ms`] for the last command with a time that this process has applied.
     pub(super) backlog_age_ms: AtomicU64,
+    /// Whether that command has left due reports that the standby tables count until midnight.
+    pub(super) has_intraday_backlog: AtomicBool,
     /// A copy of the row `API_TOKENS_KEY`.
     pub api_tokens: ArcSwap<TokenTable>,
     /// A copy of the row `ERASURE_KEY`.
@@ -179,10 +185,13 @@ impl State {
         )?;
         let state = Self {
             index: Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?,
+            timelines: Timelines::default(),
+            next_expiry_ms: AtomicI64::default(),
             rules: ArcSwapOption::empty(),
             shards: Mutex::default(),
             level_change_count: AtomicUsize::default(),
             backlog_age_ms: AtomicU64::default(),
+            has_intraday_backlog: AtomicBool::default(),
             api_tokens: ArcSwap::new(
                 database
                     .read_value(RECORDS, API_TOKENS_KEY)?
@@ -211,6 +220,8 @@ impl State {
         }
         state.update_activation_deadline(&progress, true);
         (state.last_write_index).store(progress.get_position().index, Ordering::Release);
+        state.load_timelines()?;
+        state.set_next_expiry(&progress);
         let shards = Shards::load(&state)?;
         state.update_rules(&progress, &shards);
         (state.level_change_count).store(shards.change_count, Ordering::Relaxed);

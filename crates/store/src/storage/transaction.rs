@@ -16,6 +16,7 @@ use openraft::EntryPayload;
 use parking_lot::MutexGuard;
 
 use super::erasure::Erasure;
+use super::look_ahead::PendingSchedules;
 use super::pending_rows::PendingRows;
 use super::read_ahead::{ReadAhead, start_read_ahead};
 use super::schema::{
@@ -33,7 +34,7 @@ use crate::recovery::history::get_history_number;
 use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
 
 pub(super) struct PendingTally {
-    tally: Tally,
+    pub(super) tally: Tally,
     was_stored: bool,
     pub(super) service_level: u8,
     /// See [`Features::live_service_level`].
@@ -91,6 +92,11 @@ pub(super) struct Transaction<'a> {
     pub(super) unix_time_ms: Option<i64>,
     /// The next [`State::backlog_age_ms`].
     pub(super) backlog_age_ms: u64,
+    /// The next [`State::has_intraday_backlog`].
+    pub(super) has_intraday_backlog: bool,
+    /// Whether the current changes come from the passing of time, and not from operations or a revival.
+    pub(super) is_advancing_time: bool,
+    pub(super) pending_schedules: PendingSchedules,
     pub(super) erasure: Erasure,
     /// `None` if the transaction has no operation on tokens.
     api_tokens: Option<Arc<TokenTable>>,
@@ -99,7 +105,7 @@ pub(super) struct Transaction<'a> {
     /// Taken from `shards_slot`, to which a commit returns it.
     pub(super) shards: Shards,
     shards_slot: MutexGuard<'a, Option<(Shards, Progress)>>,
-    /// Whether the scorer or a bucket's day may have changed.
+    /// Whether the scorer or the day may have changed.
     pub(super) are_rules_changed: bool,
     /// The lane and the due time of each row that the scoring queue has gained.
     pub(super) queued_due_times: Vec<(u8, u64)>,
@@ -120,6 +126,9 @@ impl<'a> Transaction<'a> {
             pending_rows: PendingRows::default(),
             unix_time_ms: None,
             backlog_age_ms: state.backlog_age_ms.load(Ordering::Acquire),
+            has_intraday_backlog: state.has_intraday_backlog.load(Ordering::Acquire),
+            is_advancing_time: false,
+            pending_schedules: PendingSchedules::default(),
             erasure: *state.erasure.lock(),
             api_tokens: None,
             pending_tallies: HashMap::default(),
@@ -167,8 +176,7 @@ impl<'a> Transaction<'a> {
     fn apply_command(&mut self, command: &Command) -> io::Result<Vec<Outcome>> {
         self.unix_time_ms = command.unix_time_ms;
         if let Some(unix_time_ms) = command.unix_time_ms {
-            self.are_rules_changed |= self.progress.is_day_outdated(unix_time_ms);
-            self.progress.unix_day = self.progress.select_day(unix_time_ms);
+            self.set_day(self.progress.select_day(unix_time_ms));
         }
         let apply_operation = |operation: &Operation| match operation {
             Operation::Save(report) => self.save_report(report).map(Outcome::Save),
@@ -238,6 +246,10 @@ impl<'a> Transaction<'a> {
                 self.discard_shards();
                 Ok(Outcome::Applied(true))
             }
+            Operation::StartLookAhead => {
+                self.progress.start_look_ahead();
+                Ok(Outcome::Applied(true))
+            }
             Operation::Compact => Ok(Outcome::Compact {
                 log_index: self.request_compaction(),
             }),
@@ -259,6 +271,7 @@ impl<'a> Transaction<'a> {
             let log_index = self.progress.get_position().index;
             (self.state.last_write_index).store(log_index, Ordering::Release);
         }
+        self.refresh_timelines()?;
         if let Some(unix_time_ms) = command.unix_time_ms {
             self.update_expiry(unix_time_ms)?;
         }
@@ -376,6 +389,7 @@ impl<'a> Transaction<'a> {
         for token in report.list_distinct_tokens() {
             self.update_tally(token, &features, is_added)?;
         }
+        self.update_schedules(report, is_added)?;
         if report.content.level.is_none() {
             self.mark_unscored(report, is_added)?;
         }
@@ -467,17 +481,24 @@ impl<'a> Transaction<'a> {
                 .then(|| encode(&pending.tally));
             (value.is_some() || pending.was_stored).then(|| (create_tally_key(token), value))
         });
-        let rows = self.pending_rows.into_rows().chain(tally_rows);
+        let rows = self
+            .pending_rows
+            .into_rows()
+            .chain(tally_rows)
+            .chain(self.pending_schedules.list_rows());
         self.state.commit(rows, &changes, &self.progress)?;
         for (lane, due_ms) in self.queued_due_times {
             self.state.lane_starts.record_row(lane, due_ms);
         }
         (self.state).update_activation_deadline(&self.progress, self.restarts_activation_delay);
+        self.pending_schedules.publish_timelines(self.state);
+        self.state.set_next_expiry(&self.progress);
         if self.are_rules_changed {
             self.state.update_rules(&self.progress, &self.shards);
         }
         (self.state.level_change_count).store(self.shards.change_count, Ordering::Relaxed);
         (self.state.backlog_age_ms).store(self.backlog_age_ms, Ordering::Release);
+        (self.state.has_intraday_backlog).store(self.has_intraday_backlog, Ordering::Release);
         *self.shards_slot = Some((self.shards, self.progress.clone()));
         *self.state.erasure.lock() = self.erasure;
         if let Some(table) = self.api_tokens {

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::FutureExt;
 use nilhaven_scoring::ScorerConfig;
-use nilhaven_store::{BUCKET_COUNT, ReportState, Store, StoreError};
+use nilhaven_store::{BUCKET_COUNT, ReportState, Store};
 
 use crate::harness::{
     Group, create_report, create_reports, look_up, look_up_level, save_with_retries,
     wait_for_lookup, wait_until,
 };
 
-const DAY_MS: i64 = 86_400_000;
+pub const DAY_MS: i64 = 86_400_000;
 
-fn set_time(store: &Store, time_ms: i64) {
+pub fn set_time(store: &Store, time_ms: i64) {
     store.set_unix_clock(Arc::new(move || Some(time_ms as u64)));
 }
 
@@ -29,7 +28,7 @@ async fn shard_that_was_built_under_a_wrong_clock_is_discarded_after_the_correct
     let (store, report) = (group.get_store(0), create_report("case-1", &[1]));
     let next_noon_ms = (report.content.confirmed_at_ms / DAY_MS + 1) * DAY_MS + DAY_MS / 2;
     save_with_retries(store, vec![report]).await;
-    for (error_days, wrong_level) in [(365, 1), (1, 2), (-1, 4), (-365, 4)] {
+    for (error_days, wrong_level) in [(365, 1), (1, 2), (-4, 4), (-365, 4)] {
         set_time(store, next_noon_ms + error_days * DAY_MS);
         let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
         assert!(store.commit_shard(&scan, Vec::new()).await.unwrap());
@@ -160,11 +159,12 @@ async fn node_answers_no_lookup_after_an_outage_until_overdue_reports_have_expir
 async fn follower_answers_while_only_an_agreeing_clock_of_the_leader_is_behind() {
     let group = Group::start(3).await;
     let follower = group.get_store((group.find_leader().await + 1) % 3);
-    (0..3).for_each(|node| set_time(group.get_store(node), DAY_MS - 1));
+    (0..3).for_each(|node| set_time(group.get_store(node), 0));
     let mut report = create_report("case-1", &[1]);
-    report.content.expires_at_ms = Some(DAY_MS);
+    // Beyond the look-ahead, a follower depends on the leader's expiry.
+    report.content.expires_at_ms = Some(9 * DAY_MS);
     save_with_retries(follower, vec![report]).await;
-    set_time(follower, DAY_MS + 10_000);
+    set_time(follower, 9 * DAY_MS + 10_000);
     wait_until("expiry is overdue", || follower.is_expiry_uncertain()).await;
     follower.set_leader_clock_offset(10_001);
     wait_until("the follower answers", || {
@@ -283,61 +283,6 @@ async fn record_is_marked_as_expired_only_if_it_is_overdue_at_every_possible_tim
         states,
         [ReportState::Expired, ReportState::Live, ReportState::Live]
     );
-}
-
-/// Expires 5,000 reports `backlog_age_ms` late. Returns each distinct lookup of the last one
-/// meanwhile, and whether the publisher could read the levels.
-async fn observe_backlog(backlog_age_ms: i64) -> Vec<(Option<u8>, bool)> {
-    let group = Group::start(1).await;
-    let store = group.get_store(0);
-    set_time(store, DAY_MS - 1_000);
-    let mut reports = create_reports(0..5_000);
-    for report in &mut reports {
-        report.content.expires_at_ms = Some(DAY_MS);
-    }
-    // The reports of tokens 0 and 1 expire first and last.
-    reports[0].content.expires_at_ms = Some(DAY_MS - 1);
-    reports[1].content.expires_at_ms = Some(DAY_MS + 1);
-    for batch in reports.chunks(1_000) {
-        save_with_retries(store, batch.to_vec()).await;
-    }
-    let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
-    assert!(store.commit_shard(&scan, vec![7]).await.unwrap());
-
-    // The leader reads the clock between its expiry commands.
-    let (sender, observations) = std::sync::mpsc::channel();
-    store.set_unix_clock(Arc::new({
-        let store = store.clone();
-        move || {
-            let is_live = |number| look_up(&store, number).map(|features| features.is_some());
-            let has_started = is_live(0) == Some(false);
-            let level = look_up_level(&store, 1);
-            let read = store.read_changes(0).now_or_never();
-            let is_published = !matches!(read, Some(Err(StoreError::UnknownLevels)));
-            if has_started && is_live(1) == Some(true) {
-                let _ = sender.send((level, is_published));
-            }
-            Some((DAY_MS + backlog_age_ms) as u64)
-        }
-    }));
-    wait_until("all have expired", || {
-        store.get_status().live_report_count == 0
-    })
-    .await;
-    group.wait_for_level(1, 0).await;
-    // This drops the clock's clone of the store.
-    set_time(store, DAY_MS + backlog_age_ms);
-    let mut observations = Vec::from_iter(observations.try_iter());
-    observations.dedup();
-    let shards = store.read_changes(0).await.unwrap().shards;
-    assert_eq!(shards, [(0..BUCKET_COUNT, Some(vec![7]))]);
-    observations
-}
-
-#[tokio::test]
-async fn expiry_backlog_stops_publishing_at_once_and_lookups_after_three_seconds() {
-    assert_eq!(observe_backlog(1).await, [(Some(1), false)]);
-    assert_eq!(observe_backlog(3_002).await, [(None, false)]);
 }
 
 #[tokio::test]

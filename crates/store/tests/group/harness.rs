@@ -65,10 +65,15 @@ pub fn look_up(store: &Store, token_number: u64) -> Option<Option<Features>> {
     store.look_up_features(&create_token(token_number)).ok()
 }
 
+/// Returns the level at the time of the applied state.
 pub fn look_up_level(store: &Store, token_number: u64) -> Option<u8> {
+    look_up_level_at(store, token_number, 0)
+}
+
+pub fn look_up_level_at(store: &Store, token_number: u64, unix_ms: u64) -> Option<u8> {
     let mut levels = [u8::MAX];
     store
-        .look_up_levels(&[create_token(token_number)], &mut levels)
+        .look_up_levels(unix_ms, &[create_token(token_number)], &mut levels)
         .ok()?;
     Some(levels[0])
 }

@@ -3,6 +3,7 @@
 mod api_tokens;
 mod attestation;
 mod clock_errors;
+mod coming_days;
 mod erasure;
 mod handover;
 mod harness;

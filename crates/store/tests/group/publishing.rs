@@ -3,24 +3,22 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use nilhaven_crypto::TokenHash;
-use nilhaven_scoring::ScorerConfig;
+use nilhaven_standby::DayLevels;
 use nilhaven_store::{BUCKET_COUNT, LogPosition, Store, StoreError, Unavailability};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::harness::{
     Group, create_report, create_reports, create_token, look_up_level, save_with_retries,
-    wait_for_lookup, wait_until,
+    wait_until,
 };
 
 const TOKEN_COUNT: u64 = 300;
-const DAY_MS: u64 = 86_400_000;
 
 /// The levels that were scanned for each label.
-type Tables = HashMap<Vec<u8>, HashMap<TokenHash, u8>>;
+type Tables = HashMap<Vec<u8>, HashMap<TokenHash, DayLevels>>;
 
 pub async fn find_publisher(group: &Group) -> &Store {
     let store = group.get_store(group.find_leader().await);
@@ -51,6 +49,7 @@ async fn write_randomly(store: &Store, round: u64) {
 async fn assert_tables_match_lookups(store: &Store, tables: &Tables) {
     let view = store.read_changes(usize::MAX).await.unwrap();
     let changes = view.changes.unwrap();
+    let get_level = |levels: &DayLevels| levels.get_level(*view.unix_days.start());
     for number in 0..TOKEN_COUNT {
         let hash = create_token(number).to_hash();
         let bucket = (hash.to_parts().0 >> 52) as u16;
@@ -61,11 +60,14 @@ async fn assert_tables_match_lookups(store: &Store, tables: &Tables) {
             .unwrap();
         let base_level = tables[label.as_ref().unwrap()]
             .get(&hash)
-            .copied()
-            .unwrap_or(0);
+            .map_or(0, get_level);
         let level = look_up_level(store, number).unwrap();
         assert_eq!(
-            changes.iter().copied().find(|change| change.0 == hash),
+            (changes.iter().find(|change| change.0 == hash)).map(|(hash, base, levels)| (
+                *hash,
+                get_level(base),
+                get_level(levels)
+            )),
             (level != base_level).then_some((hash, base_level, level))
         );
     }
@@ -160,43 +162,6 @@ async fn large_import_discards_the_shards() {
     assert_eq!(view.shards, [(0..BUCKET_COUNT, None)]);
     let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
     assert_eq!(scan.read_levels().unwrap().len(), 270_000);
-}
-
-#[tokio::test]
-async fn level_decays_by_the_day_of_its_shard_or_else_by_the_current_day() {
-    let mut group = Group::new(1);
-    group.scorers[0] = ScorerConfig::RecencyDecay {
-        half_life_days: 1.0,
-        thresholds: [0.2, 0.4, 0.8],
-    };
-    group.start_all().await;
-    let store = find_publisher(&group).await;
-    let report = create_report("case-1", &[1]);
-    let time_ms = Arc::new(AtomicU64::new(
-        report.content.confirmed_at_ms as u64 / DAY_MS * DAY_MS,
-    ));
-    let clock = time_ms.clone();
-    store.set_unix_clock(Arc::new(move || Some(clock.load(Ordering::Relaxed))));
-    save_with_retries(store, vec![report]).await;
-    // The second day ends after the commit, because the leader discards a shard that is two days old.
-    for (expected, ms_before_commit) in [(4, DAY_MS), (3, 0)] {
-        let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
-        assert_eq!(
-            scan.read_levels().unwrap(),
-            [(create_token(1).to_hash(), expected)]
-        );
-        assert_eq!(wait_for_lookup(store, 1).await, 4);
-        time_ms.fetch_add(ms_before_commit, Ordering::Relaxed);
-        assert!(store.commit_shard(&scan, Vec::new()).await.unwrap());
-        time_ms.fetch_add(DAY_MS - ms_before_commit, Ordering::Relaxed);
-        // Any command logs the new day.
-        store.request_rescoring().await.unwrap();
-        assert_eq!(wait_for_lookup(store, 1).await, expected);
-    }
-    store.discard_shards().await.unwrap();
-    assert_eq!(wait_for_lookup(store, 1).await, 2);
-    time_ms.fetch_add(DAY_MS, Ordering::Relaxed);
-    group.wait_for_level(1, 1).await;
 }
 
 #[tokio::test]

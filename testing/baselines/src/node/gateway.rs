@@ -227,6 +227,7 @@ impl Gateway {
             )
             .collect();
         QueryOutcome::Verdict {
+            may_include_expired: false,
             responders,
             members_counted: responders,
             member_count: self.member_count,

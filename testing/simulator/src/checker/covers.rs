@@ -107,10 +107,10 @@ impl Version {
     ) -> Option<Levels> {
         let table = self.holdings[0]
             .get(owner, id)?
-            .encode_words(&digest, tokens, |_| FieldElement::ONE);
+            .encode_words(&digest, 0, tokens, |_| FieldElement::ONE);
         let key = self.holdings[1]
             .get(owner, id)?
-            .encode_words(&digest, tokens, |_| FieldElement::ONE);
+            .encode_words(&digest, 0, tokens, |_| FieldElement::ONE);
         let mut levels = Levels::default();
         for (index, value) in decode_words(&table.words, &key.words)
             .into_iter()

@@ -373,7 +373,7 @@ impl CapturedRun {
         for (&token, &level) in &self.token_levels {
             let [left, right] = versions
                 .each_ref()
-                .map(|version| version.look_up_outputs(&[token]));
+                .map(|version| version.look_up_outputs(0, &[token]));
             let xor = Vec::from_iter(left.iter().zip(&right).map(|(left, right)| left ^ right));
             for (samples, outputs) in [(&mut table, left), (&mut key, right), (&mut control, xor)] {
                 samples.0[level].push(outputs.into_iter().flat_map(u64::to_le_bytes).collect());

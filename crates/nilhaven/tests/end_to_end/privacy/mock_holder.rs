@@ -283,7 +283,7 @@ impl<'a> MockHolder<'a> {
                 |version| {
                     let unreported = vec![Token([0; 16]); tokens.len()];
                     let tokens = if is_altered { &unreported } else { &tokens };
-                    let encoded = version.encode_answer(&digest, tokens, &sum_keys);
+                    let encoded = version.encode_answer(&digest, batch.unix_ms, tokens, &sum_keys);
                     match part {
                         Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.bytes).into()),
                         Part::Words => StandbyReply::Words(Words {

@@ -100,7 +100,10 @@ async fn assert_version_2_state(storage: &mut Storage) {
     let view = current.state.read_changes(usize::MAX).unwrap();
     assert_eq!(view.position.epoch, 5);
     assert_eq!(view.shards, [(0..BUCKET_COUNT, Some(vec![9]))]);
-    assert_eq!(view.changes, Some(vec![(Token([2; 16]).to_hash(), 1, 4)]));
+    assert_eq!(
+        view.changes,
+        Some(vec![(Token([2; 16]).to_hash(), 1.into(), 4.into())])
+    );
     assert_eq!(
         current
             .state

@@ -1,6 +1,7 @@
 //! Tests of storage without a group.
 
 mod apply_batches;
+mod coming_days;
 mod disk_faults;
 mod formats;
 mod large_transactions;

@@ -76,7 +76,7 @@ fn read_all_items(state: &State) -> ScoringBatch {
 fn look_up_levels(state: &State) -> [u8; 2] {
     let (mut levels, tokens) = ([0; 2], [1, 2].map(|number| Token([number; 16])));
     let rules = state.rules.load_full().unwrap();
-    rules.look_up_levels(&state.index, &tokens, &mut levels);
+    rules.look_up_levels(state, 0, &tokens, &mut levels);
     levels
 }
 

@@ -1,0 +1,284 @@
+//! A second cursor, which runs days ahead of the expiry cursor. The live reports between the two are
+//! *scheduled*: each of their tokens has a [`Timeline`], in a row and in memory.
+
+use std::collections::hash_map;
+use std::io;
+
+use foldhash::HashMap;
+use nilhaven_crypto::{Token, TokenHash};
+use nilhaven_standby::DAY_COUNT;
+use serde::{Deserialize, Serialize};
+
+use super::engine::convert_error;
+use super::expiry::{Direction, MAX_REPORTS_PER_UPDATE};
+use super::schema::{ExpiryEntry, Progress, SCHEDULE_PREFIX};
+use super::state::{RECORDS, State};
+use super::timeline::{DAY_MS, ScheduledReports, Timeline};
+use super::transaction::Transaction;
+use crate::codec::{create_corruption_error, decode, encode};
+use crate::report::StoredReport;
+
+/// It reaches the start of a new shard's last day. With the half day, the reports of one midnight are
+/// scheduled at noon, and not while those of another expire.
+const LOOK_AHEAD_MS: i64 = (DAY_COUNT as i64 - 1) * DAY_MS + DAY_MS / 2;
+/// Only a corrected clock leaves the cursor further ahead. It then moves back, to free the memory.
+const MAX_LOOK_AHEAD_MS: i64 = LOOK_AHEAD_MS + DAY_MS;
+
+/// The position of the cursor. It is never before the expiry cursor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LookAhead {
+    /// Live reports at or before this position are scheduled.
+    position: ExpiryEntry,
+    /// No entry after `position` has an earlier expiry time. `None` if there is no such entry.
+    next_expiry_ms: Option<i64>,
+}
+
+/// The value of a token's row.
+#[derive(Default, Serialize, Deserialize)]
+struct Schedule {
+    timeline: Timeline,
+    reports: ScheduledReports,
+}
+
+/// The schedules that a transaction has changed.
+#[derive(Default)]
+pub(super) struct PendingSchedules {
+    schedules: HashMap<TokenHash, Schedule>,
+    /// The tokens whose `reports` have changed since their `timeline` was computed.
+    outdated_tokens: Vec<Token>,
+}
+
+impl PendingSchedules {
+    pub(super) fn list_rows(&self) -> impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)> {
+        self.schedules.iter().map(|(&hash, schedule)| {
+            let value = (!schedule.reports.is_empty()).then(|| encode(schedule));
+            (create_schedule_key(hash), value)
+        })
+    }
+
+    /// Must follow the update of the index, and readers must read the two in the opposite order.
+    /// Otherwise they could combine an expired report's index entry with a timeline that lacks it.
+    pub(super) fn publish_timelines(self, state: &State) {
+        for (hash, schedule) in self.schedules {
+            state.timelines.set(hash, schedule.timeline);
+        }
+    }
+}
+
+fn create_schedule_key(hash: TokenHash) -> Vec<u8> {
+    encode(&(SCHEDULE_PREFIX, hash))
+}
+
+/// Returns the position between the reports that expire before `unix_time_ms` and the others.
+fn create_position(unix_time_ms: i64) -> ExpiryEntry {
+    ExpiryEntry {
+        expires_at_ms: unix_time_ms,
+        report_id: String::new(),
+    }
+}
+
+impl Progress {
+    /// Returns the expiry time of the first live report that is not scheduled. Levels are exact before it.
+    pub(crate) fn get_unscheduled_expiry_ms(&self) -> Option<i64> {
+        (self.look_ahead.as_ref()).map_or(self.next_expiry_ms, |cursor| cursor.next_expiry_ms)
+    }
+
+    /// Returns whether every report that expires at or before `unix_time_ms` is expired or scheduled.
+    pub(crate) fn has_scheduled_through(&self, unix_time_ms: i64) -> bool {
+        (self.get_unscheduled_expiry_ms()).is_none_or(|time_ms| time_ms > unix_time_ms)
+    }
+
+    /// Returns whether a command at `unix_time_ms` would move the look-ahead cursor.
+    pub(crate) fn is_look_ahead_due(&self, unix_time_ms: i64) -> bool {
+        self.select_look_ahead_direction(unix_time_ms).is_some()
+    }
+
+    fn select_look_ahead_direction(&self, unix_time_ms: i64) -> Option<Direction> {
+        let cursor = self.look_ahead.as_ref()?;
+        // After a retraction, `cursor.next_expiry_ms` can be due although no report is.
+        let is_overtaken =
+            !self.has_scheduled_through(unix_time_ms) && !self.has_expired_through(unix_time_ms);
+        if is_overtaken || self.is_cursor_ahead_of(unix_time_ms) {
+            // The expiry cursor catches up first.
+            None
+        } else if cursor.position.expires_at_ms > unix_time_ms.saturating_add(MAX_LOOK_AHEAD_MS) {
+            Some(Direction::Backward)
+        } else {
+            (cursor.next_expiry_ms? < unix_time_ms.saturating_add(LOOK_AHEAD_MS))
+                .then_some(Direction::Forward)
+        }
+    }
+
+    /// Creates the cursor. Only a log entry may, because the replicas of an earlier release are upgraded
+    /// at different log positions.
+    pub(super) fn start_look_ahead(&mut self) {
+        self.look_ahead.get_or_insert(LookAhead {
+            position: create_position(i64::MIN),
+            next_expiry_ms: self.next_expiry_ms,
+        });
+        self.follow_expiry_cursor();
+    }
+
+    fn follow_expiry_cursor(&mut self) {
+        if let Some(cursor) = &mut self.look_ahead
+            && let Some(last_expired) = &self.expiry_cursor
+            && *last_expired > cursor.position
+        {
+            cursor.position = last_expired.clone();
+            cursor.next_expiry_ms = self.next_expiry_ms;
+        }
+    }
+
+    /// Accounts for a new `entry` in the expiry order.
+    pub(super) fn add_to_look_ahead(&mut self, entry: &ExpiryEntry) {
+        if let Some(cursor) = &mut self.look_ahead
+            && *entry > cursor.position
+        {
+            let next_expiry_ms = cursor.next_expiry_ms.get_or_insert(i64::MAX);
+            *next_expiry_ms = entry.expires_at_ms.min(*next_expiry_ms);
+        }
+    }
+}
+
+impl State {
+    pub(super) fn load_timelines(&self) -> io::Result<()> {
+        let version = self.database.get_version()?;
+        for row in version.keyspaces[RECORDS].prefix([SCHEDULE_PREFIX]) {
+            let (key, value) = row.into_inner().map_err(convert_error)?;
+            let (_, hash): (u8, TokenHash) = decode(&key)?;
+            self.timelines
+                .set(hash, decode::<Schedule>(&value)?.timeline);
+        }
+        Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn get_timeline(&self, hash: TokenHash) -> Timeline {
+        match self.pending_schedules.schedules.get(&hash) {
+            Some(schedule) => schedule.timeline.clone(),
+            None => self.state.timelines.get(hash),
+        }
+    }
+
+    /// Updates the schedules for a `report` that starts or stops counting.
+    pub(super) fn update_schedules(
+        &mut self,
+        report: &StoredReport,
+        is_added: bool,
+    ) -> io::Result<()> {
+        if let Some(LookAhead { position, .. }) = &self.progress.look_ahead
+            && let Some(time_ms) = report.content.expires_at_ms
+            && (time_ms, &report.content.report_id) <= (position.expires_at_ms, &position.report_id)
+        {
+            return self.set_scheduled(report, time_ms, is_added);
+        }
+        // Any other report is in every step of its tokens' timelines.
+        for token in report.list_distinct_tokens() {
+            if !self.get_timeline(token.to_hash()).is_empty() {
+                self.edit_schedule(token)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn set_scheduled(
+        &mut self,
+        report: &StoredReport,
+        expires_at_ms: i64,
+        is_scheduled: bool,
+    ) -> io::Result<()> {
+        let features = report.to_features();
+        for token in report.list_distinct_tokens() {
+            let reports = self.edit_schedule(token)?;
+            if is_scheduled {
+                reports.add_report(expires_at_ms, features);
+            } else if reports.remove_report(expires_at_ms, features).is_none() {
+                return Err(create_corruption_error(
+                    "a scheduled report is missing from its token's row",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Marks the timeline of `token` as outdated, and returns its scheduled reports.
+    fn edit_schedule(&mut self, token: Token) -> io::Result<&mut ScheduledReports> {
+        let (hash, pending) = (token.to_hash(), &mut self.pending_schedules);
+        pending.outdated_tokens.push(token);
+        let schedule = match pending.schedules.entry(hash) {
+            hash_map::Entry::Vacant(vacant) if !self.state.timelines.get(hash).is_empty() => {
+                let stored = self.state.read_value(&create_schedule_key(hash))?;
+                vacant
+                    .insert(stored.ok_or_else(|| create_corruption_error("a timeline has no row"))?)
+            }
+            entry => entry.or_default(),
+        };
+        Ok(&mut schedule.reports)
+    }
+
+    /// Recomputes the outdated timelines. That takes time in proportion to a token's scheduled reports,
+    /// so it is done once for many of them.
+    pub(super) fn refresh_timelines(&mut self) -> io::Result<()> {
+        let mut tokens = std::mem::take(&mut self.pending_schedules.outdated_tokens);
+        tokens.sort_unstable();
+        tokens.dedup();
+        for token in tokens {
+            let pending = self.load_tally(token)?;
+            let (entry, tally) = (pending.to_index_entry(), pending.tally.clone());
+            let schedule = self
+                .pending_schedules
+                .schedules
+                .entry(token.to_hash())
+                .or_default();
+            let timeline = (schedule.reports.compute_timeline(tally)).ok_or_else(|| {
+                create_corruption_error("a scheduled report is missing from the index")
+            })?;
+            let previous = std::mem::replace(&mut schedule.timeline, timeline.clone());
+            self.track_levels(token.to_hash(), [entry; 2], [&previous, &timeline]);
+        }
+        Ok(())
+    }
+
+    /// Moves the cursor towards its distance from `unix_time_ms`, by a bounded number of reports.
+    pub(super) fn update_look_ahead(&mut self, unix_time_ms: i64) -> io::Result<()> {
+        self.progress.follow_expiry_cursor();
+        let direction = self.progress.select_look_ahead_direction(unix_time_ms);
+        let Some(mut cursor) = self.progress.look_ahead.clone() else {
+            return Ok(());
+        };
+        let target = create_position(unix_time_ms.saturating_add(LOOK_AHEAD_MS));
+        if let Some(direction) = direction {
+            let is_forward = direction == Direction::Forward;
+            let entries = self.list_expiry_entries(Some(&cursor.position), direction)?;
+            let count = (entries.iter().take(MAX_REPORTS_PER_UPDATE))
+                .take_while(|entry| (**entry < target) == is_forward)
+                .count();
+            let (passed, next) = (&entries[..count], entries.get(count));
+            for entry in passed {
+                let report = (self
+                    .read_record(&entry.report_id)?
+                    .and_then(|record| record.report))
+                .ok_or_else(|| create_corruption_error("an expiry entry has no report"))?;
+                self.set_scheduled(&report, entry.expires_at_ms, is_forward)?;
+            }
+            let get_time = |entry: &ExpiryEntry| entry.expires_at_ms;
+            if is_forward {
+                cursor.position = passed.last().cloned().unwrap_or(cursor.position);
+                cursor.next_expiry_ms = next.map(get_time);
+            } else {
+                cursor.position = next.map_or(&target, |next| next.max(&target)).clone();
+                cursor.next_expiry_ms = passed.last().map(get_time).or(cursor.next_expiry_ms);
+            }
+        }
+        if cursor
+            .next_expiry_ms
+            .is_none_or(|time_ms| time_ms >= target.expires_at_ms)
+        {
+            // A later save before `target` is then scheduled at once, however large its command is.
+            cursor.position = cursor.position.max(target);
+        }
+        self.progress.look_ahead = Some(cursor);
+        Ok(())
+    }
+}
