@@ -48,7 +48,8 @@ The payloads are 40 kB/s of the 65; the rest is rounding to pages.
   as missing, and the owner would rebuild all of them. Such receipts are withheld.
 - **A full or stalled disk** must not hold receipts back, or the owner withdraws, which is worse than a cover from memory. A receipt waits 0.5 s at most.
 - **The store shares the disk,** so tables leave it a reserve.
-- **A removed member** never applies the manifest that removes it, so it needed a check of its own.
+- **A removed member** never applies the manifest that removes it, so it needed a check of its own. On a cluster, its nodes kept their 33 files until that version was
+  sent to them, because peers had already disconnected them.
 
 ## Attack
 

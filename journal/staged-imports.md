@@ -63,6 +63,9 @@ only show that staging is of the same order. The status was read ten times a sec
 
 The member was killed as the second import ended. Of 100 verdicts on 800 of its identifiers, 0.5.0 gave 100 incomplete ones; with staging all were complete and right.
 
+In another run, the member was killed after 920,000 of 1,500,000 identifiers, together with all other members, and again after the last batch. Verdicts were complete both times.
+The command finished without a rerun, and after a third kill 100 verdicts on its identifiers were complete and right.
+
 ## What remains
 
 - An import that mostly changes the levels of known identifiers is paced by rebuilds, and so slows with the store's size.

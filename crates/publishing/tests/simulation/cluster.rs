@@ -445,6 +445,12 @@ impl Cluster {
         }
     }
 
+    pub fn discard_holdings(&mut self, node: NodeId) {
+        if let Some(Process::Member(state, _)) = self.processes.get_mut(&node) {
+            state.discard_holdings();
+        }
+    }
+
     pub fn get_aggregator(&mut self, node: NodeId) -> &mut StandbyAggregator {
         match self.processes.get_mut(&node) {
             Some(Process::Aggregator(state, _)) => state,

@@ -149,6 +149,18 @@ fn former_holder_erases_its_files_even_if_it_was_down_or_its_disk_is_full() {
 }
 
 #[test]
+fn removed_member_erases_its_files_and_writes_no_more() {
+    let mut cluster = Cluster::start(8);
+    let nodes = list_nodes(MemberId(1));
+    assert!(count_files(&cluster, &nodes) > 0);
+    nodes
+        .iter()
+        .for_each(|&node| cluster.discard_holdings(node));
+    cluster.run_for(3 * SECOND);
+    assert_eq!(count_files(&cluster, &nodes), 0);
+}
+
+#[test]
 fn holder_erases_its_table_when_it_gets_keys() {
     let mut cluster = Cluster::start(6);
     let has_shard = |cluster: &Cluster| {
