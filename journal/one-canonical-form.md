@@ -26,3 +26,6 @@ The IDs that the importer derives hash the forms of version 1, and so do not cha
 **Other attacks of that review.** Tables from before the scan would lack the canonical token, but withheld levels also stop publishing, and holders of earlier releases keep no table
 across a restart. A report with two spellings of one device gets the form once, and a report counts once for each distinct token. A retraction during the scan wins, because the
 replicated operation skips a retracted report. A restore normalizes each value, and so saves the canonical form.
+
+**A wrong guess.** A node that is down was meant to block nothing. In a run with one node of three left on 0.5.0, the other two never counted: the entry with the new version waited for three copies, like a
+report. It now needs a majority, since its loss only repeats the scan. A store that lacks forms still needs three nodes to add them.

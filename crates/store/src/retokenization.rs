@@ -43,10 +43,16 @@ impl Store {
             .unwrap_or(1))
     }
 
-    /// On the leader, durably records that every report's tokens have normalization `version`.
+    /// On the leader, records that every report's tokens have normalization `version`. A majority
+    /// suffices, because the loss of this entry only repeats the scan.
     pub async fn set_normalization_version(&self, version: u16) -> Result<(), StoreError> {
-        self.write_without_gate(vec![Operation::SetNormalizationVersion(version)])
-            .await
+        let node = self.inner.node.clone();
+        let replica = node.get_replica()?;
+        let operation = Operation::SetNormalizationVersion(version);
+        let commit = async move { replica.commit_operation(&node, operation).await };
+        let result = self.inner.runtime.spawn(commit).await;
+        result.map_err(|_| Unavailability::Stopped)??;
+        Ok(())
     }
 
     /// On the leader, durably gives saved reports the identifiers and tokens of `reports`, matched

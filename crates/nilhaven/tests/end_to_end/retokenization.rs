@@ -13,8 +13,8 @@ use nilhaven_store::{StoredReport, build_initial_state};
 use serde_json::json;
 
 use crate::harness::{
-    Api, ClusterSlot, EXECUTABLE, TIMEOUT, TestDirectory, build_command, build_query, build_report,
-    wait_until,
+    Api, ClusterSlot, EXECUTABLE, TIMEOUT, TestCluster, TestDirectory, build_command, build_query,
+    build_report, wait_until,
 };
 
 const SHORT_IMEI: &str = "35209900176148";
@@ -221,4 +221,33 @@ fn upgraded_member_counts_only_with_the_levels_of_a_service_that_finds_cases_by_
         [4, 1, 4, 3] => Ok(()),
         levels => Err(levels),
     });
+}
+
+#[test]
+fn report_with_several_forms_counts_once_until_its_retraction() {
+    let cluster = TestCluster::start_selected(|_| {}, |name| !name.starts_with("m00"));
+    let prepared = cluster.processes.get_prepared();
+    let key = prepared.get_combined_key().unwrap();
+    // Release 0.5.0 saved these forms for a report of the first.
+    let forms = [
+        "00008030-001A2B3C4D5E802E",
+        "00008030-001a2b3c4d5e802e",
+        "00008030001a2b3c4d5e802e",
+    ];
+    let report = create_version_1_report("udid", &forms, |inputs| key.tokenize(inputs));
+    build_initial_state(&prepared.get_data_directories(0), vec![report], None).unwrap();
+    cluster.restart_nodes(&["m00-0", "m00-1", "m00-2"]);
+    let verdict = cluster.wait_for_responders("m01-0", &forms, 6);
+    for result in verdict["identifiers"].as_array().unwrap() {
+        assert_eq!(result["score_sum"], 1, "{verdict}");
+    }
+    for form in forms {
+        let body = build_report("udid", &[form]).to_string();
+        let retry = cluster.send_until_available("m00-1", "POST", "/v1/reports", &body);
+        assert_eq!(retry.json["outcome"], "duplicate", "{retry:?}");
+    }
+    cluster.send_until_available("m00-2", "DELETE", "/v1/reports/udid", "");
+    for form in forms {
+        cluster.wait_for_flags("m01-0", form, 6, 0);
+    }
 }

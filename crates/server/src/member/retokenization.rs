@@ -42,6 +42,7 @@ impl Node {
                 Ok(version) if self.store.get_status().role == Role::Leader => {
                     match self.retokenize_store(version).await {
                         Ok(()) => continue,
+                        Err(StoreError::Unavailable(Unavailability::UnverifiedHistory)) => {}
                         Err(error) => tracing::warn!(%error, "retokenization will start over"),
                     }
                 }

@@ -404,3 +404,13 @@ async fn node_outside_the_configured_group_cannot_connect() {
         Some(nilhaven_transport::Event::Connected(target.local))
     );
 }
+
+#[tokio::test]
+async fn normalization_version_is_recorded_while_a_node_is_down() {
+    let mut group = Group::start(3).await;
+    let follower = (group.find_leader().await + 1) % 3;
+    group.kill_node(follower);
+    let store = group.get_store(group.find_leader().await);
+    store.set_normalization_version(3).await.unwrap();
+    assert_eq!(store.get_normalization_version().await.unwrap(), 3);
+}
