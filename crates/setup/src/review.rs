@@ -130,10 +130,8 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
         }
     }
     if manifest.authenticates_sums && !previous.authenticates_sums {
-        changes.push(
-            "authenticated sums: nodes of release 0.4.0 or earlier cannot install this version"
-                .to_owned(),
-        );
+        changes
+            .push("authenticates_sums: no effect, since every new sum is authenticated".to_owned());
     }
     if manifest.roster != previous.roster {
         changes.push(format!("refreshed key shares: roster {}", manifest.roster));
@@ -321,11 +319,6 @@ impl Display for Summary<'_> {
             policy.known_fraud_score_sum, policy.known_fraud_flagged_by
         )?;
         writeln!(output, "retention_s: {}", manifest.retention_s)?;
-        writeln!(
-            output,
-            "authenticates_sums: {}",
-            manifest.authenticates_sums
-        )?;
         for entry in &manifest.routing {
             writeln!(output, "routing: {}", format_routing(entry))?;
         }

@@ -49,8 +49,8 @@ pub struct DraftOptions {
     /// How long a query ID can be retried [default for version 1: 3600]
     #[arg(long, value_name = "SECONDS")]
     retention_s: Option<u32>,
-    /// Detect sums that an aggregator has altered; needs release 0.5.0 on every node [always in version 1]
-    #[arg(long)]
+    /// Accepted for the scripts of release 0.5.0; every new sum is authenticated
+    #[arg(long, hide = true)]
     authenticate_sums: bool,
     /// The query quota
     #[arg(long, value_name = "RATE")]
