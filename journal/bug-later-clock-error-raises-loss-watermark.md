@@ -1,6 +1,8 @@
 # After a loss of values, a brief clock error stops the committee
 
-**Found by** the independent tester of the recovery fixes, a model. It is open.
+Release 0.6.0 [replaces this mechanism](lost-decision-logs.md) and its tests.
+
+**Found by** the independent tester of the recovery fixes, a model.
 
 **How it shows.** All clocks are 7 s ahead. The decision logs are emptied, and the nodes start with right clocks. Once verdicts resume, the clocks are a day ahead for 2 s.
 The committee stores a watermark of the next day, and stops voting.

@@ -1,5 +1,7 @@
 # Wrong clocks hid a loss of values, or feigned one
 
+Release 0.6.0 [replaces this mechanism](lost-decision-logs.md) and its tests.
+
 **Found by** the independent tester of the core (the false loss), and by its fixer, by reading (the second answer). Both are models.
 
 | steps, on processes | symptom |

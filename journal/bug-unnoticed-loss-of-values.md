@@ -1,4 +1,6 @@
-# A committee did not notice that it had lost values (partly open)
+# A committee did not notice that it had lost values
+
+Release 0.6.0 [replaces this mechanism](lost-decision-logs.md) and its tests.
 
 **Found by** the fixer of [two replacements in a row](bug-second-replacement.md), a model, by reading. Each case exceeds the fault model, and opened a query ID a second time in the simulator.
 

@@ -20,8 +20,8 @@ ROOT = Path(__file__).resolve().parent.parent
 MUTATIONS_FILE = ROOT / "testing/simulator/mutations.toml"
 TARGET_DIRECTORY = ROOT / os.environ.get("CARGO_TARGET_DIR", "target/mutations")
 PACKAGE_OPTIONS = [f"--package=nilhaven-{name}" for name in ["simulator", "protocol", "publishing"]]
-# The simulator's traces, the wire format's tests, and the publishing crate's own simulation.
-TEST_TARGETS = ["traces", "wire", "simulation"]
+# The simulator's traces, the wire tests, the publishing crate's simulation, and the unit tests.
+TEST_TARGETS = ["traces", "wire", "simulation", "lib"]
 
 
 @dataclass
@@ -63,7 +63,8 @@ def run_tests(workspace: Path, targets: list[str]) -> str:
     """Returns the name of a test that fails, or an empty string."""
     for target in targets:
         # The paging trace is slow, and no mutation concerns it.
-        output = run_cargo(workspace, "test", "--test", target, "--", "--skip", "every_page")
+        selection = "--lib" if target == "lib" else f"--test={target}"
+        output = run_cargo(workspace, "test", selection, "--", "--skip", "every_page")
         if names := re.findall(r"^---- (\S+)", output, re.MULTILINE):
             return f"{target}: `{min(names)}`"
     return ""

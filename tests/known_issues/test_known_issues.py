@@ -37,7 +37,6 @@ def expect_failure(name, is_race=False):
 
 REPRODUCTIONS = [
     # The longest scripts start first.
-    expect_failure("later_clock_error_raises_loss_watermark", is_race=True),
     expect_failure("near_coordinator_misses_deadline", is_race=True),
     expect_failure("stale_history_number_blocks_reads", is_race=True),
     expect_failure("first_start_with_clocks_ahead"),

@@ -16,7 +16,7 @@ pub(crate) const FORMAT_VERSION: u32 = 1;
 pub const CONFIG_FILE_NAME: &str = "node.toml";
 /// The name of the manifest directory in a node directory.
 pub const MANIFEST_DIRECTORY_NAME: &str = "manifests";
-/// The name of the file in a member node's manifest directory that holds its last openings.
+/// The name of the file in a member node's manifest directory that holds what it knows of the decision logs.
 pub const OPENINGS_FILE_NAME: &str = "openings.json";
 
 /// The configuration of either node type.

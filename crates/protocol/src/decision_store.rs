@@ -113,10 +113,10 @@ pub trait DecisionStore {
     /// Replaces the metadata.
     fn write_metadata(&mut self, metadata: LogMetadata) -> io::Result<Sequence>;
 
-    /// Returns the position after the last write, or `None` if the store has never recovered or is known to lack data.
+    /// Returns the position after the last write, or `None` if the store has never recovered.
     fn get_position(&self) -> Option<LogPosition> {
         let watermark_ms = self.get_marks().watermark_ms;
-        (watermark_ms > 0 && self.get_evidence().state != DiskState::Altered).then(|| LogPosition {
+        (watermark_ms > 0).then(|| LogPosition {
             recovery_epoch: self.get_metadata().recovery_epoch,
             watermark_ms,
             vote_count: self.get_vote_count(),

@@ -19,13 +19,27 @@ pub struct LogPosition {
     pub vote_count: u64,
 }
 
+/// Returns the short name of an acceptor's run, from its random `incarnation`.
+pub fn get_run_id(incarnation: u64) -> u32 {
+    incarnation as u32
+}
+
+/// A position that one run of an acceptor has synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunPosition {
+    /// See [`get_run_id`].
+    pub run_id: u32,
+    /// The position.
+    pub position: LogPosition,
+}
+
 /// Names one attempt of a recovery. Later ones sort higher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RestartId {
     /// The epoch that the attempt introduces.
     pub epoch: u32,
-    /// The recovering acceptor's random number.
-    pub incarnation: u64,
+    /// The recovering run. See [`get_run_id`].
+    pub run_id: u32,
 }
 
 /// One source of a [`Restart`], as it answered the first round.
@@ -33,8 +47,8 @@ pub struct RestartId {
 pub struct RestartSource {
     /// Its number in the committee.
     pub aggregator: u8,
-    /// Its acceptor's random number.
-    pub incarnation: u64,
+    /// See [`get_run_id`].
+    pub run_id: u32,
     /// `None` if its disk is empty or damaged.
     pub position: Option<LogPosition>,
 }
@@ -50,6 +64,14 @@ pub struct Restart {
     pub is_complete: bool,
 }
 
+impl Restart {
+    /// Returns whether the sources are distinct aggregator numbers.
+    pub fn is_valid(&self) -> bool {
+        let numbers = self.sources.iter().map(|source| source.aggregator);
+        (numbers.chain([nilhaven_crypto::MAX_AGGREGATORS])).is_sorted_by(|left, right| left < right)
+    }
+}
+
 /// The newest restarts of a committee, in ascending order.
 ///
 /// A restart is synced on its sources together with its epoch, and every recovery merges its sources'
@@ -63,10 +85,15 @@ impl LogHistory {
         &self.0
     }
 
+    /// Returns whether a received history is within the limits.
+    pub fn is_valid(&self) -> bool {
+        self.0.len() <= MAX_RESTARTS && self.0.iter().all(Restart::is_valid)
+    }
+
     /// Adds `restart`. It replaces the earlier attempts of its recovery, which can no longer complete.
     pub fn insert_restart(&mut self, restart: &Restart) {
         let get_rank = |restart: &Restart| (restart.id.epoch, restart.is_complete);
-        match (self.0.iter_mut()).find(|known| known.id.incarnation == restart.id.incarnation) {
+        match (self.0.iter_mut()).find(|known| known.id.run_id == restart.id.run_id) {
             Some(known) if get_rank(known) >= get_rank(restart) => return,
             Some(known) => known.clone_from(restart),
             None => self.0.push(restart.clone()),

@@ -114,6 +114,8 @@ fn create_ping(time: Micros) -> MemberMessage {
         min_round_trip: 1_000,
         manifest_version: 1,
         is_responder_ready: true,
+        known_run_id: None,
+        lost_timestamps: Default::default(),
     })
 }
 

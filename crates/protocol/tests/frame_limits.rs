@@ -38,6 +38,7 @@ fn is_over_limit(sender: NodeId, receiver: NodeId, message: impl Into<Message>) 
 fn create_shares(share_count: usize) -> AggregatorMessage {
     let shares = QueryShares {
         proposed_at_ms: u16::MAX,
+        synced: Default::default(),
         query_id: QueryId([1; 16]),
         ballot: Ballot {
             epoch: u32::MAX,

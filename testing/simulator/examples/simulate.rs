@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use nilhaven_simulator::{Mode, Statistics, run_schedule};
+use nilhaven_simulator::{Mode, Statistics, run_disaster_schedule, run_schedule};
 
 /// Runs random schedules of the query protocol.
 #[derive(Parser)]
@@ -14,6 +14,9 @@ struct Arguments {
     /// Run gateways, responders and coordinators too, not only proposers and acceptors.
     #[arg(long)]
     system: bool,
+    /// Like --system, with more bad disks than the fault model allows.
+    #[arg(long)]
+    disasters: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -30,7 +33,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let mode = if arguments.system {
+    let mode = if arguments.system || arguments.disasters {
         Mode::System
     } else {
         Mode::Registers
@@ -42,12 +45,22 @@ fn main() -> ExitCode {
         let is_stopped = violation_count.load(Ordering::Relaxed) >= arguments.max_violations;
         seeds.lock().unwrap().next().filter(|_| !is_stopped)
     };
+    let run_seed = |seed| {
+        if arguments.disasters {
+            run_disaster_schedule(seed).map(|counts| Statistics {
+                outcome_count: counts.repeated_count as u64,
+                ..Statistics::default()
+            })
+        } else {
+            run_schedule(mode, seed)
+        }
+    };
     let started_at = Instant::now();
     std::thread::scope(|scope| {
         for _ in 0..arguments.threads {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    match std::panic::catch_unwind(|| run_schedule(mode, seed)) {
+                    match std::panic::catch_unwind(|| run_seed(seed)) {
                         Ok(Ok(statistics)) => *totals.lock().unwrap() += statistics,
                         failure => {
                             let cause = failure.ok().and_then(Result::err);

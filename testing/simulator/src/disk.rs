@@ -73,6 +73,7 @@ pub(crate) struct Disk {
     writes: Vec<Write>,
     /// The contents at each earlier crash.
     backups: Vec<Vec<Write>>,
+    snapshot: Vec<Write>,
     /// What the marker says when `store` is opened.
     pub evidence: DiskEvidence,
     other_machine: (Vec<Write>, DiskEvidence),
@@ -105,6 +106,15 @@ impl Disk {
             self.is_recovered,
         ) = (0, 0, false);
         self.store.insert(store).clone()
+    }
+
+    pub fn take_snapshot(&mut self) {
+        let state = self.store.as_ref().expect("the node runs").lock_state();
+        self.snapshot = [&self.writes, &state.writes[..self.synced_sequence as usize]].concat();
+    }
+
+    pub fn restore_snapshot(&mut self) {
+        self.writes.clone_from(&self.snapshot);
     }
 
     /// Returns the last write, if it needs a sync.

@@ -89,7 +89,7 @@ pub(crate) fn get_step(frame: &Frame) -> Steps {
         Message::Acceptor(AcceptorMessage::Accept(_)) => 2,
         Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => match request {
             RecoveryRequest::ReadEpoch => 3,
-            RecoveryRequest::SyncEpoch(_)
+            RecoveryRequest::SyncEpoch(..)
             | RecoveryRequest::RevokeMarker
             | RecoveryRequest::AnnounceEpoch(_) => 4,
             RecoveryRequest::Confirm => 5,

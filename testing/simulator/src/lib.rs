@@ -8,6 +8,7 @@
 mod checker;
 mod cluster;
 mod costs;
+mod disaster_schedule;
 mod disk;
 mod driver;
 mod faults;
@@ -25,6 +26,7 @@ mod schedule;
 
 pub use checker::{Attempts, Checker, Statistics, Violation};
 pub use cluster::{Answer, Cluster, TraceEntry};
+pub use disaster_schedule::{DisasterCounts, run_disaster_schedule};
 pub use disk::DiskFault;
 pub use hardware::{Cores, Hardware, Steal};
 pub use levels::Levels;

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use nilhaven_protocol::aggregator::{Acceptor, AggregatorNode, Proposer};
-use nilhaven_protocol::member::{AggregatorAddress, MemberEvent, MemberNode, Outcome, Ticket};
+use nilhaven_protocol::member::{
+    AggregatorAddress, LOG_RECORD_INTERVAL, LogRecord, MemberEvent, MemberNode, Outcome, Ticket,
+};
 use nilhaven_protocol::message::{AcceptorMessage, CoordinatorMessage, Message, Outbox, Rejection};
 use nilhaven_protocol::time::{Micros, Now};
 use nilhaven_protocol::timing::GATEWAY_TIMEOUT;
@@ -29,11 +31,21 @@ pub(crate) struct MemberProcess {
     queued_requests: VecDeque<(Request, Micros)>,
     /// The request of each query in flight, and when it was read.
     requests: BTreeMap<Ticket, (Request, Micros)>,
+    /// What the node's file holds.
+    pub log_record: LogRecord,
+    /// The node's count of log changes at the last save, and when the next one is due.
+    last_save: (u64, Micros),
+    /// Whether the node has found that a committee may have lost values.
+    pub has_found_loss: bool,
 }
 
 impl MemberProcess {
-    pub fn new(node: MemberNode, costs: Costs) -> Self {
+    pub fn new(mut node: MemberNode, log_record: LogRecord, costs: Costs) -> Self {
+        node.restore_log_record(log_record.clone());
         Self {
+            log_record,
+            last_save: (0, 0),
+            has_found_loss: false,
             driver: Driver::new(node, costs),
             unread_requests: Vec::new(),
             queued_requests: VecDeque::new(),
@@ -83,6 +95,11 @@ impl MemberProcess {
         if !self.queued_requests.is_empty() {
             output.timeout = now;
         }
+        let change_count = self.driver.node.count_log_changes();
+        if change_count != self.last_save.0 || now >= self.last_save.1 {
+            self.log_record = self.driver.node.create_log_record(now);
+            self.last_save = (change_count, now + LOG_RECORD_INTERVAL);
+        }
         let find_overdue = |requests: &BTreeMap<_, (Request, Micros)>, timeout| {
             let (request, received_at) = requests.values().next()?;
             (now >= received_at + timeout).then_some(Violation::MissedDeadline(request.key))
@@ -95,6 +112,7 @@ impl MemberProcess {
                     let (request, _) = self.requests.remove(&ticket).expect("a query ends once");
                     output.outcomes.push((request, outcome));
                 }
+                MemberEvent::ValuesLost(_) => self.has_found_loss = true,
                 MemberEvent::ServerExcluded(server) => {
                     violation = Some(Violation::FalseAccusation(format!("{server:?}")))
                 }

@@ -1,7 +1,8 @@
 //! A quick run of random schedules. `examples/simulate.rs` runs more.
 
 use nilhaven_simulator::{
-    Mode, Statistics, Violation, run_audit_schedule, run_member_outage_schedule, run_schedule,
+    Mode, Statistics, Violation, run_audit_schedule, run_disaster_schedule,
+    run_member_outage_schedule, run_schedule,
 };
 
 fn run_seeds(
@@ -43,6 +44,21 @@ fn member_outage_schedules_have_final_refusals_but_no_violation() {
 fn audit_schedules_accuse_no_honest_member() {
     let totals = run_seeds(40, run_audit_schedule);
     assert!(totals.audit_reply_count > 200, "{totals:?}");
+}
+
+#[test]
+fn disaster_schedules_expire_ids_but_change_no_answer() {
+    let (mut repeated_count, mut expired_count) = (0, 0);
+    for seed in 0..12 {
+        let counts = run_disaster_schedule(seed)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        repeated_count += counts.repeated_count;
+        expired_count += counts.expired_count;
+    }
+    assert!(
+        repeated_count > 100 && expired_count > 100,
+        "{repeated_count} and {expired_count}"
+    );
 }
 
 #[test]

@@ -107,13 +107,10 @@ pub fn create_metadata(epoch: u32) -> LogMetadata {
         ..LogMetadata::default()
     };
     metadata.history.insert_restart(&Restart {
-        id: RestartId {
-            epoch,
-            incarnation: 77,
-        },
+        id: RestartId { epoch, run_id: 77 },
         sources: vec![RestartSource {
             aggregator: 4,
-            incarnation: 78,
+            run_id: 78,
             position: Some(position),
         }],
         is_complete: true,

@@ -206,7 +206,12 @@ fn assert_answer_expires_with_empty_disks(restarts_querier: bool) {
     if restarts_querier {
         let config = MemberConfig::load(&cluster.file.find_node("m00-0").unwrap().config).unwrap();
         let path = config.manifest_dir.join("openings.json");
-        wait_until("the opening to be saved", || path.metadata());
+        wait_until("the positions of all three logs to be saved", || {
+            let text = std::fs::read_to_string(&path).unwrap_or_default();
+            (text.matches("vote_count").count() == 3)
+                .then_some(())
+                .ok_or(text)
+        });
         cluster.kill_member("m00");
     }
     for name in aggregators {
@@ -221,14 +226,12 @@ fn assert_answer_expires_with_empty_disks(restarts_querier: bool) {
             cluster.processes.start_node(name).unwrap();
         }
     }
-    // The last node may recover from the other two before they know of the loss.
-    wait_until("a majority to report the loss", || {
-        let has_loss = |name: &&&str| {
-            let log = std::fs::read_to_string(&cluster.file.find_node(name).unwrap().log);
-            log.unwrap().contains("the watermark is ahead")
-        };
-        let count = aggregators.iter().filter(has_loss).count();
-        (count >= 2).then_some(()).ok_or(count)
+    wait_until("m00-0 to report the loss", || {
+        let response = cluster.try_send("m00-0", "GET", "/readyz", "");
+        let text = response.map(|response| response.text).unwrap_or_default();
+        text.contains("empty or old disks")
+            .then_some(())
+            .ok_or(text)
     });
     let response = wait_until("m00-0 to respond", || {
         cluster.try_send("m00-0", "POST", "/v1/verdicts", &retry.to_string())

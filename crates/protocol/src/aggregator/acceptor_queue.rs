@@ -4,16 +4,16 @@ use std::collections::VecDeque;
 use std::io;
 
 use nilhaven_attestation::{AttestationError, RecoveryWait};
-use nilhaven_manifest::{AggregatorSecrets, MemberId};
+use nilhaven_manifest::AggregatorSecrets;
 
 use super::acceptor::{Acceptor, AcceptorState};
 use super::node::{AggregatorEvent, AggregatorJobOutput, AggregatorStage};
 use super::recovery_source::PendingPage;
-use super::witnesses::Witnesses;
+use super::run_log::SyncedLog;
 use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
 use crate::member::AggregatorAddress;
-use crate::message::{AcceptorMessage, Outbox, Witness};
+use crate::message::{AcceptorMessage, Outbox};
 use crate::node::{DroppedWork, Job, JobKind};
 use crate::time::{MedianClocks, Micros};
 use crate::timing::{MAX_SLACK, QUERY_LIFETIME, REFRESH_INTERVAL};
@@ -52,8 +52,8 @@ pub(super) struct AcceptorQueue<S> {
     is_attached: bool,
     has_new_attestation: bool,
     messages: Vec<QueuedMessage>,
-    /// Unlike messages, these wait while there is no store: a member node sends one for each link.
-    witnesses: Witnesses,
+    /// As of the last [`Self::release_votes`].
+    pub synced_log: Option<SyncedLog>,
     new_versions: Option<Versions<AggregatorSecrets>>,
     synced_sequence: Sequence,
     error: Option<io::Error>,
@@ -73,7 +73,7 @@ impl<S> Default for AcceptorQueue<S> {
             is_attached: false,
             has_new_attestation: false,
             messages: Vec::new(),
-            witnesses: Witnesses::default(),
+            synced_log: None,
             new_versions: None,
             synced_sequence: 0,
             error: None,
@@ -105,10 +105,6 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         RecoveryWait::check_attestation(self.state.wait, incarnation)?;
         self.has_new_attestation = true;
         Ok(())
-    }
-
-    pub fn add_witness(&mut self, member: MemberId, node: u8, witness: Witness, now: Micros) {
-        self.witnesses.insert(member, node, witness, now);
     }
 
     pub fn push_message(
@@ -193,23 +189,15 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         };
         let previous = self.state;
         if let Some(error) = self.error.take() {
-            let mut witnesses = std::mem::take(&mut acceptor.witnesses);
-            witnesses.append(std::mem::take(&mut self.witnesses));
             *self = Self {
-                witnesses,
                 unread_page_count: self.unread_page_count,
                 ..Self::default()
             };
             events.push_back(AggregatorEvent::StoreFailed(error));
         } else {
-            acceptor.handle_synced(self.synced_sequence, outbox);
+            acceptor.handle_synced(self.synced_sequence, now, outbox);
             self.state = acceptor.get_state();
-            events.extend(
-                acceptor
-                    .loss_witness
-                    .take()
-                    .map(AggregatorEvent::ValuesLost),
-            );
+            self.synced_log = acceptor.get_synced_log().cloned();
             while let Some((_, queued_at)) = self
                 .unsynced_jobs
                 .pop_front_if(|job| job.0 <= self.synced_sequence)
@@ -258,9 +246,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         if std::mem::take(&mut self.has_new_attestation) {
             acceptor.attest_disk();
         }
-        acceptor
-            .witnesses
-            .append(std::mem::take(&mut self.witnesses));
+
         let mut messages = std::mem::take(&mut self.messages);
         let expired = messages.extract_if(.., |queued| queued.has_expired(now));
         events.extend(
@@ -280,7 +266,6 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
             run: Box::new(move |now| {
                 let mut outbox = Outbox::default();
                 let run_acceptor = || {
-                    acceptor.check_witnesses()?;
                     let mut pages = Vec::new();
                     for QueuedMessage {
                         sender, message, ..

@@ -15,8 +15,6 @@ pub(super) struct Attestor {
     recovery_epochs: RecoveryEpochs,
     /// Stands in for those after a start without a marker, until a quorum of voting peers has supplied what earlier runs knew.
     assumed_epochs: RecoveryEpochs,
-    /// Whether `assumed_epochs` stands in for an intact marker of release 0.4.0, which records no recoveries.
-    pub has_legacy_marker: bool,
     /// For each node, the highest epoch that one of its processes may act in on this acceptor's word, with
     /// the ID of the request if a recovery has introduced it.
     claims: [(u32, Option<u64>); MAX_AGGREGATORS as usize],
@@ -38,8 +36,6 @@ impl Attestor {
             is_attested_by_operator: false,
             recovery_epochs,
             assumed_epochs,
-            has_legacy_marker: evidence.state == DiskState::Intact
-                && evidence.recovery_epochs.is_none(),
             claims: Default::default(),
         }
     }
@@ -63,7 +59,7 @@ impl Attestor {
 
     /// Ends the assumptions once a recovery has merged what its sources know.
     pub fn clear_assumptions(&mut self) {
-        (self.assumed_epochs, self.has_legacy_marker) = Default::default();
+        self.assumed_epochs = RecoveryEpochs::default();
     }
 
     pub fn merge_recoveries(&mut self, epochs: RecoveryEpochs) {
@@ -99,9 +95,7 @@ pub(super) fn refresh_evidence(
     has_recovered: bool,
     manifest_version: u32,
 ) -> io::Result<()> {
-    let attestor = &registers.attestor;
-    // The next run could not tell recorded assumptions from known recoveries.
-    let recovery_epochs = (!attestor.has_legacy_marker).then(|| attestor.get_recovery_epochs());
+    let recovery_epochs = Some(registers.attestor.get_recovery_epochs());
     let store = &mut registers.store;
     let previous = store.get_evidence();
     let evidence = if has_recovered {

@@ -39,7 +39,7 @@ pub(super) fn check_ballot_limits(message: &Message, unix_ms: u64) -> Result<(),
         Message::Acceptor(AcceptorMessage::Prepare(prepare)) => allows_ballot(prepare.ballot),
         Message::Acceptor(AcceptorMessage::Accept(accept)) => allows_ballot(accept.proposal.ballot),
         Message::Acceptor(AcceptorMessage::RecoveryRequest {
-            request: AnnounceEpoch(epoch) | Fence(epoch) | SyncEpoch(epoch),
+            request: AnnounceEpoch(epoch) | Fence(epoch) | SyncEpoch(epoch, _),
             ..
         }) => allows_epoch(*epoch),
         Message::Acceptor(AcceptorMessage::RecoveryReply { reply, .. }) => match reply {

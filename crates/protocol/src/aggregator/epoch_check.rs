@@ -81,7 +81,7 @@ impl EpochCheck {
                 Fence(epoch) => (epoch, true),
                 // Writing a later epoch could conceal that the marker is superseded.
                 AnnounceEpoch(epoch) => (epoch, epoch.saturating_sub(self.confirmed_epoch) > 1),
-                SyncEpoch(epoch) => (epoch, false),
+                SyncEpoch(epoch, _) => (epoch, false),
                 _ => (0, false),
             },
             AcceptorMessage::RecoveryReply { .. } => (0, false),

@@ -26,10 +26,10 @@ mod recovery_source;
 mod registers;
 mod replay;
 mod responders;
+mod run_log;
 mod shares;
 mod sync_monitor;
 mod transitions;
-mod witnesses;
 
 pub use acceptor::{Acceptor, AcceptorState};
 pub use audits::EXCLUSION_TIME;

@@ -2,7 +2,6 @@
 
 use nilhaven_manifest::{Manifest, NodeId};
 
-use crate::consortium::Versions;
 use crate::query::QueryKey;
 
 /// The local node and the size of its committee.
@@ -40,17 +39,6 @@ impl Position {
     pub fn find_routing_entry(&self, manifest: &Manifest) -> Option<usize> {
         let mut entries = manifest.routing.iter();
         entries.position(|entry| entry.committee_count > self.committee)
-    }
-
-    /// Returns whether an aggregator has been replaced since the first of `versions` that uses the local committee.
-    pub(super) fn has_replaced_aggregator<S>(&self, versions: &Versions<S>) -> bool {
-        let newest = &versions.get_newest().manifest;
-        let manifests = (1..newest.version).filter_map(|number| versions.get(number));
-        manifests
-            .map(|version| &version.consortium.manifest)
-            .filter(|manifest| self.find_routing_entry(manifest).is_some())
-            .flat_map(|manifest| manifest.aggregators.iter().zip(&newest.aggregators))
-            .any(|(earlier, current)| earlier.keys != current.keys)
     }
 
     /// Iterates over the committee's nodes, the local one included.

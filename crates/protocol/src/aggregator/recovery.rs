@@ -20,9 +20,10 @@ use rand::{Rng as _, RngExt as _};
 use super::attestation::Attestor;
 use super::position::Position;
 use super::registers::Registers;
-use super::witnesses::Merge;
+
 use crate::consortium::Versions;
-use crate::decision_store::{BucketDigest, DecisionStore, Marks, Sequence};
+use crate::decision_store::{BucketDigest, DecisionStore, Sequence};
+use crate::log_history::{Restart, RestartId, RestartSource, get_run_id};
 use crate::member::AggregatorAddress;
 use crate::message::{
     AcceptorMessage, Attestation, NodeBits, Outbox, RecoveryReply, RecoveryRequest, SourceState,
@@ -47,11 +48,7 @@ const ROUND_TIMEOUT: Micros = 4 * SECOND;
 const MAX_ROUND_TIMEOUT: Micros = 8 * ROUND_TIMEOUT;
 /// The longest random wait after a source has refused an epoch, in round trips to that source.
 const MAX_BACKOFF_ROUND_TRIPS: Micros = 4;
-/// The epoch that a recovery introduces after a loss of values is at least this. Syncing a lower one on the
-/// empty stores would conceal the loss from the next attempt.
-const MIN_EPOCH_AFTER_LOSS: u32 = 1 << 16;
-/// How far a source's watermark may exceed both the local one and the upper median clock. That of a loss of
-/// values leads by up to [`MAX_FUTURE_MS`].
+/// How far a source's watermark may exceed both the local one and the upper median clock.
 const MAX_WATERMARK_LEAD_MS: u64 = 2 * MAX_FUTURE_MS;
 /// The most buckets in one request. Each page repeats those that remain of them.
 const MAX_REQUESTED_BUCKETS: usize = 4_096;
@@ -97,10 +94,8 @@ pub(super) struct Recovery {
     unrequested: (u8, VecDeque<u64>),
     /// The medians of a quorum's wall clocks, if known.
     clocks: Option<MedianClocks>,
-    /// When the last attempt has finished its third round. It merges every value that was chosen until then.
-    confirmed_at: Micros,
-    /// The first reading of the committee's clock since `confirmed_at`.
-    confirmed_unix_ms: Option<u64>,
+    /// The current attempt, if it has no voting quorum.
+    restart: Option<Restart>,
     /// The epoch that the current attempt introduces.
     epoch: u32,
     usable_epoch: u32,
@@ -109,8 +104,6 @@ pub(super) struct Recovery {
     is_announcement_due: bool,
     /// The highest watermark of any source. It is written last, and at least 1, to mark a recovered store.
     watermark_ms: u64,
-    /// Whether [`Self::may_have_lost_values`] has held in any attempt.
-    has_loss: bool,
     is_in_handover: bool,
     /// The committees below this number have handed over their moved values in this run.
     handed_over_count: u8,
@@ -134,13 +127,12 @@ impl Recovery {
             round_timeout: ROUND_TIMEOUT,
             unrequested: Default::default(),
             clocks: None,
-            confirmed_at: now,
-            confirmed_unix_ms: None,
+            restart: None,
             epoch: 0,
             usable_epoch: 0,
             is_announcement_due: false,
             watermark_ms: 0,
-            has_loss: false,
+
             is_in_handover: false,
             handed_over_count: 0,
             final_sequence: None,
@@ -154,17 +146,6 @@ impl Recovery {
 
     pub fn set_committee_time(&mut self, clocks: Option<MedianClocks>) {
         self.clocks = clocks;
-        let unix_ms = clocks.map(|clocks| clocks.earliest_ms);
-        self.confirmed_unix_ms = self.confirmed_unix_ms.or(unix_ms);
-    }
-
-    /// Returns the merge, once it is finished and the committee's clock is known.
-    pub fn get_merge(&self) -> Option<Merge> {
-        Some(Merge {
-            started_at: self.confirmed_at,
-            started_at_ms: self.final_sequence.and(self.confirmed_unix_ms)?,
-            loss_watermark_ms: self.has_loss.then_some(self.watermark_ms),
-        })
     }
 
     /// Returns the epoch that the last attempt has introduced.
@@ -319,9 +300,9 @@ impl Recovery {
             return Ok(());
         };
         match (&mut self.round.request, reply) {
-            (Request::SyncEpoch(_), Reply::Synced)
+            (Request::SyncEpoch(..), Reply::Synced)
             | (Request::Confirm | Request::RevokeMarker, Reply::Confirmed) => {}
-            (Request::SyncEpoch(_), Reply::Epoch(_)) => {
+            (Request::SyncEpoch(..), Reply::Epoch(_)) => {
                 self.start_over_after_backoff(now);
                 return Ok(());
             }
@@ -360,7 +341,7 @@ impl Recovery {
                     return Ok(());
                 }
             }
-            (Request::ReadWatermark, Reply::Watermark(watermark_ms)) => {
+            (Request::ReadWatermark, Reply::Watermark(watermark_ms, source_metadata)) => {
                 // A copy would stop this acceptor too. The round expires instead, and the next attempt avoids the source.
                 let local_ms = registers.store.get_marks().watermark_ms;
                 // While the clock is unknown, only the local watermark can justify the reply.
@@ -369,6 +350,9 @@ impl Recovery {
                     return Ok(());
                 }
                 self.watermark_ms = self.watermark_ms.max(watermark_ms);
+                if !self.is_asking_older_committee() {
+                    registers.update_metadata(|metadata| metadata.merge(&source_metadata))?;
+                }
             }
             _ => return Ok(()),
         }
@@ -444,16 +428,23 @@ impl Recovery {
         }
     }
 
-    /// Returns whether chosen values may be lost: the committee is not new, and more of its stores are
-    /// empty than the fault model allows. A store with only an epoch may be from an interrupted first start.
-    fn may_have_lost_values(&self, versions: &Versions<AggregatorSecrets>) -> bool {
-        let threshold = self.position.get_threshold();
-        let recovered_count = self.count_sources(|state| state.has_recovered);
-        let has_lost_stores = self.count_sources(|state| state.epoch > 0) < threshold
-            || self.get_highest_epoch() >= MIN_EPOCH_AFTER_LOSS;
-        recovered_count < threshold
-            && (self.position.has_replaced_aggregator(versions)
-                || (recovered_count > 0 && has_lost_stores))
+    fn create_restart(&self) -> Restart {
+        let sources = self
+            .sources
+            .iter()
+            .map(|(&aggregator, source)| RestartSource {
+                aggregator,
+                run_id: get_run_id(source.incarnation),
+                position: source.state.position,
+            });
+        Restart {
+            id: RestartId {
+                epoch: self.epoch,
+                run_id: get_run_id(self.incarnation),
+            },
+            sources: sources.collect(),
+            is_complete: false,
+        }
     }
 
     fn get_missing_nodes(&self) -> NodeBits {
@@ -486,11 +477,6 @@ impl Recovery {
         let Some(entry_index) = self.position.find_routing_entry(manifest) else {
             return;
         };
-        let has_recovered_quorum =
-            self.is_quorum(self.find_sources(|_, state| state.has_recovered));
-        if has_recovered_quorum && registers.store.get_marks() == Marks::default() {
-            registers.deferred_epoch.get_or_insert(0);
-        }
         // An earlier run may have vouched for a newer version in a handover, and lost it since.
         let is_outdated = self.count_sources(|state| state.manifest_version > manifest.version) > 0;
         if is_outdated || !self.sources.contains_key(&local) {
@@ -503,18 +489,6 @@ impl Recovery {
             }
             return;
         };
-        if !has_recovered_quorum {
-            registers.deferred_epoch = None;
-        }
-        let has_loss = self.may_have_lost_values(versions);
-        if has_loss {
-            let Some(unix_ms) = self.clocks.map(|clocks| clocks.earliest_ms) else {
-                return;
-            };
-            // Every ID that may have been decided expires, so that none opens again.
-            self.watermark_ms = self.watermark_ms.max(unix_ms.saturating_add(MAX_FUTURE_MS));
-            self.has_loss = true;
-        }
         self.wait = None;
         self.was_disk_attested = Some(self.find_intact_sources() & (1 << local) != 0);
         let selected = selected | 1 << local;
@@ -533,11 +507,10 @@ impl Recovery {
         // A node whose epoch is below a recorded recovery of its own counts as superseded.
         let recovery_epochs = registers.attestor.get_recovery_epochs().into_iter();
         self.epoch = (recovery_epochs.fold(self.get_highest_epoch(), u32::max)).saturating_add(1);
-        if has_loss {
-            self.epoch = self.epoch.max(MIN_EPOCH_AFTER_LOSS);
-        }
+        let voting = self.find_sources(|_, state| state.is_voting);
+        self.restart = (!self.is_quorum(voting)).then(|| self.create_restart());
         if superseded == 0 {
-            let request = RecoveryRequest::SyncEpoch(self.epoch);
+            let request = RecoveryRequest::SyncEpoch(self.epoch, self.restart.clone());
             self.start_round(request, self.get_source_bits(), now);
         } else {
             self.start_round(RecoveryRequest::RevokeMarker, superseded, now);
@@ -547,15 +520,9 @@ impl Recovery {
     /// Keeps what the nodes that have answered the first round know of each node's recoveries.
     fn merge_recoveries(&self, attestor: &mut Attestor) {
         let has_voting_quorum = self.is_quorum(self.find_sources(|_, state| state.is_voting));
-        for (&aggregator, Source { state, .. }) in &self.sources {
-            let mut epochs = state.recovery_epochs;
-            if aggregator == self.position.aggregator && attestor.has_legacy_marker {
-                // A replacement recovers from a quorum of other nodes. That shares two nodes with any other
-                // quorum without the replaced node, so a peer among the sources knows of it.
-                list_nodes(self.get_missing_nodes()).for_each(|node| epochs[usize::from(node)] = 0);
-            }
+        for Source { state, .. } in self.sources.values() {
             if state.is_voting || !has_voting_quorum {
-                attestor.merge_recoveries(epochs);
+                attestor.merge_recoveries(state.recovery_epochs);
             }
         }
     }
@@ -589,15 +556,19 @@ impl Recovery {
         match self.round.request {
             RecoveryRequest::ReadEpoch | RecoveryRequest::AnnounceEpoch(_) => {}
             RecoveryRequest::RevokeMarker => {
-                self.start_round(RecoveryRequest::SyncEpoch(self.epoch), sources, now);
+                let restart = self.restart.clone();
+                self.start_round(
+                    RecoveryRequest::SyncEpoch(self.epoch, restart),
+                    sources,
+                    now,
+                );
             }
-            RecoveryRequest::SyncEpoch(_) => {
+            RecoveryRequest::SyncEpoch(..) => {
                 self.start_round(RecoveryRequest::Confirm, sources, now);
             }
             RecoveryRequest::Confirm => {
                 self.usable_epoch = self.usable_epoch.max(self.epoch);
-                self.confirmed_at = now;
-                self.confirmed_unix_ms = self.clocks.map(|clocks| clocks.earliest_ms);
+
                 self.is_announcement_due = true;
                 let request = RecoveryRequest::Fence(self.epoch);
                 self.start_round(request, sources, now + EPOCH_SWITCH_TIME);
@@ -632,10 +603,13 @@ impl Recovery {
                 self.start_over(now);
             }
             RecoveryRequest::ReadWatermark => {
-                if let Some(epoch) = registers.deferred_epoch.take() {
-                    registers.raise_epoch(epoch)?;
-                }
-                registers.update_metadata(|metadata| metadata.recovery_epoch = self.epoch)?;
+                registers.update_metadata(|metadata| {
+                    metadata.recovery_epoch = self.epoch;
+                    if let Some(restart) = &mut self.restart {
+                        restart.is_complete = true;
+                        metadata.history.insert_restart(restart);
+                    }
+                })?;
                 registers.raise_watermark(self.watermark_ms.max(1))?;
                 self.final_sequence = Some(registers.last_sequence);
                 // Without a voting quorum, the first round has merged the local assumptions too.

@@ -6,7 +6,7 @@ use nilhaven_manifest::NodeId;
 
 use super::attestation::revoke_marker;
 use super::registers::Registers;
-use crate::decision_store::{BucketSnapshot, DecisionStore};
+use crate::decision_store::{BucketSnapshot, DecisionStore, DiskState};
 use crate::message::{AcceptorMessage, Outbox, RecoveryReply, RecoveryRequest, SourceState};
 use crate::query::QueryKey;
 use crate::value::Proposal;
@@ -72,14 +72,20 @@ pub(super) fn answer_request<S: DecisionStore>(
                 .attestor
                 .get_attestation(&registers.store, manifest_version),
             recovery_epochs: registers.attestor.get_recovery_epochs(),
+            position: (registers.store.get_position())
+                .filter(|_| registers.store.get_evidence().state != DiskState::Altered),
         })
     };
     Ok(Answer::Reply(match request {
         RecoveryRequest::ReadEpoch => read_epoch(registers),
-        RecoveryRequest::SyncEpoch(epoch) => {
+        RecoveryRequest::SyncEpoch(epoch, restart) => {
             let attestor = &mut registers.attestor;
             if requester.is_some_and(|node| attestor.claim_epoch(node, *epoch, request_id)) {
                 registers.raise_epoch(*epoch)?;
+                if let Some(restart) = restart {
+                    registers
+                        .update_metadata(|metadata| metadata.history.insert_restart(restart))?;
+                }
                 RecoveryReply::Synced
             } else {
                 read_epoch(registers)
@@ -110,7 +116,9 @@ pub(super) fn answer_request<S: DecisionStore>(
                 *from,
             )));
         }
-        RecoveryRequest::ReadWatermark => RecoveryReply::Watermark(marks.watermark_ms),
+        RecoveryRequest::ReadWatermark => {
+            RecoveryReply::Watermark(marks.watermark_ms, registers.store.get_metadata())
+        }
     }))
 }
 

@@ -41,9 +41,6 @@ pub(super) struct Registers<S> {
     pub last_sequence: Sequence,
     /// The last write of an epoch.
     pub epoch_sequence: Sequence,
-    /// While it is set, it takes the epochs in place of the store. An empty store in a committee that is not new is
-    /// a bad disk until it has recovered. With an epoch it would pass for one of an interrupted first start.
-    pub deferred_epoch: Option<u32>,
 }
 
 impl<S: DecisionStore> Registers<S> {
@@ -56,16 +53,13 @@ impl<S: DecisionStore> Registers<S> {
             written_buckets: BTreeSet::new(),
             last_sequence: 0,
             epoch_sequence: 0,
-            deferred_epoch: None,
         }
     }
 
     /// Writes `epoch`, unless the store already holds one as high.
     pub fn raise_epoch(&mut self, epoch: u32) -> io::Result<()> {
         let marks = self.store.get_marks();
-        if let Some(deferred_epoch) = &mut self.deferred_epoch {
-            *deferred_epoch = epoch.max(*deferred_epoch);
-        } else if epoch > marks.epoch {
+        if epoch > marks.epoch {
             self.last_sequence = self.store.write_marks(Marks { epoch, ..marks })?;
             self.epoch_sequence = self.last_sequence;
         }

@@ -9,6 +9,7 @@ use nilhaven_manifest::AggregatorSecrets;
 
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
 use crate::consortium::Version;
+use crate::log_history::RunPosition;
 use crate::message::{Accept, QueryShares, derive_standby_digest};
 use crate::query::MAX_IDENTIFIERS;
 use crate::value::{Cover, Entry, Scoring, SumFormat};
@@ -64,7 +65,12 @@ impl<'a> CheckedAccept<'a> {
     }
 
     /// Returns the shares of the entries at `indices`, which must be valid, in the same order.
-    pub fn compute_shares(&self, aggregator: u8, indices: &[usize]) -> Vec<QueryShares> {
+    pub fn compute_shares(
+        &self,
+        aggregator: u8,
+        indices: &[usize],
+        synced: RunPosition,
+    ) -> Vec<QueryShares> {
         let proposal = &self.accept.proposal;
         let manifest_version = proposal.basis.manifest_version;
         let format =
@@ -80,6 +86,7 @@ impl<'a> CheckedAccept<'a> {
                 proposed_at_ms: self.accept.proposed_at_ms,
                 shares: entry.list_sums(format),
                 has_flags: format == SumFormat::WithFlags,
+                synced,
             }
         };
         let mut results: Vec<QueryShares> = indices.iter().map(create_result).collect();

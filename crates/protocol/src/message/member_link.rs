@@ -1,5 +1,7 @@
 //! Messages between a member node and an aggregator node.
 
+use std::sync::Arc;
+
 use nilhaven_crypto::MAX_AGGREGATORS;
 use nilhaven_crypto::oprf::Element;
 use nilhaven_crypto::sealing::SealedToken;
@@ -7,8 +9,10 @@ use nilhaven_crypto::sharing::Contribution;
 use serde::{Deserialize, Serialize};
 
 use super::{BatchReply, BatchRequest, MessageError, packed, require};
-use crate::query::{Fingerprint, MAX_FUTURE_MS, MAX_IDENTIFIERS, PerIdentifier, QueryId};
+use crate::log_history::{LogHistory, RunPosition};
+use crate::query::{Fingerprint, MAX_IDENTIFIERS, PerIdentifier, QueryId};
 use crate::time::{Micros, Now};
+use crate::timestamp_set::TimestampSet;
 use crate::value::{Ballot, MemberCounts};
 
 /// The most blinded elements in one OPRF request.
@@ -49,35 +53,8 @@ pub enum MemberMessage {
         /// One part of the answer.
         reply: BatchReply,
     },
-    /// Precedes the first ping on a link.
-    Witness(Witness),
     /// A query that the receiver coordinated has opened to an impossible or tampered sum. It starts audits.
     InvalidSum,
-}
-
-/// A value that a member node has opened in the receiver's committee. The node names the one with the
-/// latest query ID, and then its last one if that is another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
-    /// The query ID, scoped to the sender's member.
-    pub query_id: QueryId,
-    /// The ballot in which the value was chosen.
-    pub ballot: Ballot,
-    /// At least this much time has passed since the opening.
-    pub age: Micros,
-    /// The committee's clock at the opening, if that preceded the sender's process.
-    pub opened_at_ms: Option<u64>,
-}
-
-impl Witness {
-    /// Returns a timestamp above that of `query_id`, and of the IDs that were admitted until `opened_at_ms`.
-    pub fn get_id_limit_ms(&self) -> u64 {
-        let admission_limit_ms =
-            (self.opened_at_ms).map_or(0, |unix_ms| unix_ms.saturating_add(MAX_FUTURE_MS));
-        admission_limit_ms
-            .max(self.query_id.get_timestamp_ms())
-            .saturating_add(1)
-    }
 }
 
 /// From an aggregator node to a member node.
@@ -144,6 +121,10 @@ pub struct Ping {
     pub manifest_version: u32,
     /// Whether the sender can score batches.
     pub is_responder_ready: bool,
+    /// The last run of the receiver's acceptor whose history the sender has checked.
+    pub known_run_id: Option<u32>,
+    /// The timestamps of the query IDs whose values the sender has found that this committee may have lost.
+    pub lost_timestamps: TimestampSet,
 }
 
 /// What a member node needs to know of an aggregator node.
@@ -173,6 +154,21 @@ pub struct Status {
     pub queue_time: u32,
     /// The receiver's use of its OPRF budgets, if this answers a ping.
     pub budget_use: Option<BudgetPercents>,
+    /// The sender's decision log, once its acceptor has recovered.
+    pub log: Option<LogStatus>,
+    /// The [`Ping::lost_timestamps`] of the receiver's own member, and those that any two members share.
+    pub lost_timestamps: TimestampSet,
+}
+
+/// What a member node needs to know of an acceptor's decision log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogStatus {
+    /// How far the log is synced.
+    pub synced: RunPosition,
+    /// The time since the run's recovery.
+    pub run_age: Micros,
+    /// The history at the end of that recovery, unless the receiver knows the run.
+    pub history: Option<Arc<LogHistory>>,
 }
 
 /// How many percent of its OPRF budgets a member has used at one aggregator node.
@@ -264,6 +260,8 @@ pub struct QueryShares {
     pub shares: PerIdentifier<Contribution>,
     /// False for a value that an earlier release stored. Its flags open to 0, and it may be unauthenticated.
     pub has_flags: bool,
+    /// The acceptor's position after its vote.
+    pub synced: RunPosition,
 }
 
 impl Submit {
@@ -291,7 +289,7 @@ impl MemberMessage {
                 "an OPRF request needs 1 to 512 elements",
             ),
             Self::Submit(submit) => submit.validate(),
-            Self::Ping(_) | Self::BatchReply { .. } | Self::Witness(_) | Self::InvalidSum => Ok(()),
+            Self::Ping(_) | Self::BatchReply { .. } | Self::InvalidSum => Ok(()),
         }
     }
 }
@@ -299,10 +297,17 @@ impl MemberMessage {
 impl AggregatorMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
         match self {
-            Self::Status(status) => require(
-                status.peer_round_trips.len() <= MAX_AGGREGATORS.into(),
-                "a status has more than 9 round trips",
-            ),
+            Self::Status(status) => {
+                let history = status.log.as_ref().and_then(|log| log.history.as_deref());
+                require(
+                    history.is_none_or(LogHistory::is_valid),
+                    "a status has over 64 restarts, or one with invalid sources",
+                )?;
+                require(
+                    status.peer_round_trips.len() <= MAX_AGGREGATORS.into(),
+                    "a status has more than 9 round trips",
+                )
+            }
             Self::Shares(query) => require(
                 query.shares.len() <= MAX_IDENTIFIERS,
                 "a query has more than 8 shares",

@@ -9,7 +9,8 @@ use super::{
     AuditRequest, AuditShares, MAX_BATCH_TOKENS, MessageError, NodeBits, ShareSlacks, Submit,
     require,
 };
-use crate::decision_store::BucketDigest;
+use crate::decision_store::{BucketDigest, LogMetadata};
+use crate::log_history::{LogPosition, Restart};
 use crate::query::{MAX_IDENTIFIERS, QueryKey};
 use crate::time::{Micros, Now};
 use crate::value::{Accepted, Ballot, Basis, Entry, Proposal};
@@ -208,8 +209,9 @@ impl std::fmt::Debug for Accept {
 pub enum RecoveryRequest {
     /// Round 1, and a voting acceptor's check before it enters a new epoch.
     ReadEpoch,
-    /// Round 2: sync this epoch. [`RecoveryReply::Epoch`] refuses one in which another process of the sender's node may act.
-    SyncEpoch(u32),
+    /// Round 2: sync this epoch, and the restart if there is no voting quorum.
+    /// [`RecoveryReply::Epoch`] refuses one in which another process of the sender's node may act.
+    SyncEpoch(u32, Option<Restart>),
     /// Round 3: show that the acceptor has not restarted since every acceptor finished round 2.
     Confirm,
     /// Round 4: send accepted values. Another committee gets only those whose keys have moved.
@@ -260,6 +262,8 @@ pub struct SourceState {
     pub attestation: Option<Attestation>,
     /// A marker or a voting acceptor is superseded if its epoch is below that acceptor's entry here.
     pub recovery_epochs: RecoveryEpochs,
+    /// The disk's position, unless it is empty or damaged.
+    pub position: Option<LogPosition>,
 }
 
 /// The answer to a [`RecoveryRequest`].
@@ -280,8 +284,8 @@ pub enum RecoveryReply {
         /// The key at which the next page starts, if requested values remain.
         resume_from: Option<QueryKey>,
     },
-    /// The acceptor's watermark, in Unix milliseconds.
-    Watermark(u64),
+    /// The acceptor's watermark, in Unix milliseconds, and its metadata.
+    Watermark(u64, LogMetadata),
     /// A page of the acceptor's buckets that is not the last.
     PartialBuckets(Vec<BucketDigest>),
 }
@@ -382,7 +386,7 @@ impl AcceptorMessage {
             | Self::Accept(_)
             | Self::RecoveryRequest {
                 request:
-                    RecoveryRequest::SyncEpoch(_)
+                    RecoveryRequest::SyncEpoch(..)
                     | RecoveryRequest::Fence(_)
                     | RecoveryRequest::RevokeMarker
                     | RecoveryRequest::AnnounceEpoch(_),
@@ -418,6 +422,20 @@ impl AcceptorMessage {
                 reply: RecoveryReply::Values { proposals, .. },
                 ..
             } => proposals.iter().try_for_each(validate_proposal),
+            Self::RecoveryRequest {
+                request: RecoveryRequest::SyncEpoch(epoch, Some(restart)),
+                ..
+            } => require(
+                restart.id.epoch == *epoch && restart.is_valid(),
+                "a restart needs the epoch of its request, and distinct sources",
+            ),
+            Self::RecoveryReply {
+                reply: RecoveryReply::Watermark(_, metadata),
+                ..
+            } => require(
+                metadata.history.is_valid(),
+                "a log has over 64 restarts, or one with invalid sources",
+            ),
             _ => Ok(()),
         }
     }

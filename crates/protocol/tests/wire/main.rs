@@ -121,7 +121,7 @@ fn each_message_is_permitted_only_between_its_roles() {
                 Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => {
                     let is_write = matches!(
                         request,
-                        RecoveryRequest::SyncEpoch(_)
+                        RecoveryRequest::SyncEpoch(..)
                             | RecoveryRequest::Fence(_)
                             | RecoveryRequest::RevokeMarker
                             | RecoveryRequest::AnnounceEpoch(_)

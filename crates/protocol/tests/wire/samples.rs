@@ -6,7 +6,8 @@ use nilhaven_crypto::Label;
 use nilhaven_crypto::sealing::SealedToken;
 use nilhaven_crypto::sharing::{Contribution, FieldElement, Nonce};
 use nilhaven_manifest::{MemberId, Verdict};
-use nilhaven_protocol::decision_store::BucketDigest;
+use nilhaven_protocol::decision_store::{BucketDigest, LogMetadata};
+use nilhaven_protocol::log_history::{LogPosition, Restart, RestartId, RestartSource, RunPosition};
 use nilhaven_protocol::member::{Outcome, Query};
 use nilhaven_protocol::message::*;
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
@@ -204,19 +205,41 @@ fn list_member_messages() -> Vec<MemberMessage> {
             round_trip: Some(25_000),
             manifest_version: 3,
             is_responder_ready: true,
+            known_run_id: Some(7),
+            lost_timestamps: vec![0..5, 9..12].into(),
         }),
         MemberMessage::Evaluate(create_evaluate()),
         MemberMessage::Submit(create_submit()),
-        MemberMessage::Witness(Witness {
-            query_id: KEY.query_id,
-            ballot: BALLOT,
-            age: 2_000_000,
-            opened_at_ms: Some(NOW.unix_ms),
-        }),
         MemberMessage::InvalidSum,
     ];
     messages.extend(replies.map(|reply| MemberMessage::BatchReply { batch_id: 9, reply }));
     messages
+}
+
+const SYNCED: RunPosition = RunPosition {
+    run_id: 7,
+    position: LogPosition {
+        recovery_epoch: 2,
+        watermark_ms: NOW.unix_ms,
+        vote_count: 300,
+    },
+};
+
+fn create_metadata() -> LogMetadata {
+    let mut metadata = LogMetadata::default();
+    metadata.history.insert_restart(&Restart {
+        id: RestartId {
+            epoch: 2,
+            run_id: 7,
+        },
+        sources: vec![RestartSource {
+            aggregator: 1,
+            run_id: 6,
+            position: Some(SYNCED.position),
+        }],
+        is_complete: true,
+    });
+    metadata
 }
 
 fn list_sibling_messages() -> Vec<SiblingMessage> {
@@ -270,6 +293,12 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         budget_use: Some(Default::default()),
         reaches_fewer_members: true,
         member_round_trip: 38_000,
+        log: Some(LogStatus {
+            synced: SYNCED,
+            run_age: 2_000_000,
+            history: Some(create_metadata().history.into()),
+        }),
+        lost_timestamps: vec![0..5, 9..12].into(),
     };
     let shares = QueryShares {
         query_id: QUERY_ID,
@@ -280,6 +309,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         proposed_at_ms: 700,
         shares: smallvec![create_contribution(5)],
         has_flags: true,
+        synced: SYNCED,
     };
     let mut messages = vec![
         AggregatorMessage::Status(status),
@@ -336,7 +366,10 @@ fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
 fn list_acceptor_messages() -> Vec<AcceptorMessage> {
     let requests = [
         RecoveryRequest::ReadEpoch,
-        RecoveryRequest::SyncEpoch(2),
+        RecoveryRequest::SyncEpoch(
+            2,
+            create_metadata().history.list_restarts().first().cloned(),
+        ),
         RecoveryRequest::Confirm,
         RecoveryRequest::Fence(2),
         RecoveryRequest::ReadValues {
@@ -357,6 +390,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
             attestation: Some(Attestation::Marker),
             recovery_epochs: [1, 2, 0, 0, 0, 0, 0, 0, 0],
             manifest_version: 3,
+            position: Some(SYNCED.position),
         }),
         RecoveryReply::Synced,
         RecoveryReply::Confirmed,
@@ -372,7 +406,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
             proposals: vec![create_accept().proposal],
             resume_from: Some(KEY),
         },
-        RecoveryReply::Watermark(NOW.unix_ms),
+        RecoveryReply::Watermark(NOW.unix_ms, create_metadata()),
     ];
     let kinds = [
         PrepareKind::Ordinary,

@@ -38,8 +38,7 @@ pub(super) fn describe_future_watermark(watermark_ms: u64) -> String {
         jiff::Timestamp::from_millisecond(watermark_ms as i64).unwrap_or(jiff::Timestamp::MAX);
     format!(
         "the watermark is ahead of the committee's clock: query IDs before {time} are expired, \
-         so the acceptor does not vote until then; check the aggregators' clocks, \
-         unless most aggregators have just started with empty or old disks"
+         so the acceptor does not vote until then; check the aggregators' clocks"
     )
 }
 

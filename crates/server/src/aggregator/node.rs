@@ -196,14 +196,6 @@ impl Node {
             AggregatorEvent::ApprovalObserved => self.approval_observed.notify_one(),
             AggregatorEvent::WorkDropped(work) => record_dropped_work(work),
             AggregatorEvent::StoreFailed(error) => self.handle_store_failure(&error),
-            AggregatorEvent::ValuesLost(member_id) => {
-                let versions = self.manifests.get_versions();
-                let member = versions.get_newest().manifest.get_member(member_id);
-                tracing::error!(
-                    member = member.map(|member| &member.name),
-                    "the committee's disks lack an answer that this member reports, so earlier query IDs expire"
-                )
-            }
             AggregatorEvent::AuditFailed(member_id) => {
                 let versions = self.manifests.get_versions();
                 let member = versions.get_newest().manifest.get_member(member_id);

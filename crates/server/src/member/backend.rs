@@ -50,6 +50,8 @@ impl Node {
                 "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
             );
         }
+        let refusal_end_ms = self.driver.lock_node().find_loss_refusal_end_ms();
+        reasons.extend(refusal_end_ms.map(super::log_record_file::describe_lost_values));
         let wait = self.describe_recovery_wait();
         reasons.extend(wait.clone());
         if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {

@@ -9,9 +9,9 @@ mod faults;
 mod history;
 mod import_budget;
 mod levels;
+mod log_record_file;
 mod node;
 mod observed_time;
-mod opening_file;
 mod query;
 mod query_log;
 mod reports;
@@ -48,6 +48,11 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         shutdown.await;
         let drain = async { tokio::join!(node.drain(), server.shutdown()) };
         node.standby.flush_during(drain).await;
+        let log_record = node
+            .driver
+            .lock_node()
+            .create_log_record(crate::clock::read_monotonic());
+        log_record_file::write_log_record(log_record, &config.manifest_dir);
         node.store.shutdown();
         Ok(())
     })

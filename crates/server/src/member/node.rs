@@ -23,7 +23,7 @@ use super::declines::Declines;
 use super::faults::MemberFaults;
 use super::history::may_have_run_release_0_2_0;
 use super::levels::{ResponderControls, StoredLevels};
-use super::opening_file::{load_openings, save_openings};
+use super::log_record_file::{load_log_record, save_log_record};
 use super::query::Queries;
 use super::token_backup::TokenBackups;
 use super::waiters::Waiters;
@@ -154,7 +154,8 @@ impl Node {
             levels,
             rand::random(),
         );
-        state.restore_openings(load_openings(&config.manifest_dir), read_monotonic());
+        let aggregator_count = manifest.aggregators.len() as u8;
+        state.restore_log_record(load_log_record(&config.manifest_dir, aggregator_count));
         let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
         let admission_filter = Arc::clone(state.get_admission_filter());
         let driver = Driver::new(state, network);
@@ -213,7 +214,7 @@ impl Node {
         ));
         let driver = Arc::clone(&node.driver);
         tokio::spawn(export_gateway_load(move || driver.lock_node().get_load()));
-        tokio::spawn(save_openings(
+        tokio::spawn(save_log_record(
             Arc::clone(&node.driver),
             config.manifest_dir.clone(),
         ));
@@ -270,6 +271,10 @@ impl Node {
                     .record_decline(coordinator, cause, read_monotonic())
             }
             MemberEvent::WorkDropped(work) => record_dropped_work(work),
+            MemberEvent::ValuesLost(committee) => tracing::error!(
+                committee,
+                "most aggregators have started with empty or old disks, so earlier query IDs expire"
+            ),
             MemberEvent::ServerExcluded(server) => {
                 tracing::error!(server = %NodeId::from(server), "excluding an OPRF server with a wrong key share");
                 let versions = self.manifests.get_versions();

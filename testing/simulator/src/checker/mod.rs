@@ -67,6 +67,9 @@ pub enum Violation {
     /// A final refusal, or a heartbeat that supports one, although k members were reachable.
     #[error("UnfoundedRefusal: {0} claims a shortfall of members that its inputs do not show")]
     UnfoundedRefusal(NodeId),
+    /// P2: query IDs expire early, although the fault model has held.
+    #[error("FalseLoss: {0} takes a restart for a loss of values")]
+    FalseLoss(NodeId),
     /// An honest OPRF server or holder was reported as faulty.
     #[error("FalseAccusation: {0} is honest")]
     FalseAccusation(String),

@@ -102,7 +102,9 @@ impl Cluster {
                 levels,
                 seed,
             );
-            return Process::Member(MemberProcess::new(node, costs).into());
+            return Process::Member(
+                MemberProcess::new(node, self.machines[&local].log_record.clone(), costs).into(),
+            );
         }
         let position = self.get_position(local);
         if fixture.scenario.mode == Mode::Registers {
@@ -212,12 +214,18 @@ impl Cluster {
 
     /// The same as [`Self::crash_node`], even if `fault` is outside the fault model.
     pub fn crash_node_unchecked(&mut self, node: NodeId, fault: DiskFault) {
+        self.has_exceeded_fault_model |= fault.is_bad_disk() && !self.tolerates_bad_disk(node);
         let machine = self
             .machines
             .get_mut(&node)
             .expect("node is in the scenario");
-        if machine.process.take().is_none() {
-            return;
+        match (machine.process.take(), fault) {
+            (None, _) => return,
+            (_, DiskFault::Replaced) => machine.log_record = Default::default(),
+            (Some(Process::Member(process)), _) if !fault.is_bad_disk() => {
+                machine.log_record = process.log_record
+            }
+            _ => {}
         }
         machine.run += 1;
         machine.disk.close_store(fault, &mut self.network.rng);
@@ -227,6 +235,17 @@ impl Cluster {
             _ => machine.manifest_version,
         };
         self.stop_publishing(node, fault);
+    }
+
+    /// Copies the synced decisions of a running aggregator node.
+    pub fn back_up_disk(&mut self, node: NodeId) {
+        self.get_machine(node).disk.take_snapshot();
+    }
+
+    /// Crashes `node`, and gives it the decisions of its last [`Self::back_up_disk`], even outside the fault model.
+    pub fn restore_disk(&mut self, node: NodeId) {
+        self.crash_node_unchecked(node, DiskFault::Damaged);
+        self.get_machine(node).disk.restore_snapshot();
     }
 
     /// Crashes `node` and starts it at once.

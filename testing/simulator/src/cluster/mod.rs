@@ -50,6 +50,8 @@ struct Machine {
     disk: Disk,
     /// Every file of minimums that it has synced, oldest first.
     minimum_files: Vec<Vec<u8>>,
+    /// What a member node has saved of the decision logs when its last process ended.
+    log_record: nilhaven_protocol::member::LogRecord,
     clock_offset_ms: i64,
     /// The origin of its monotonic clock.
     started_at: Micros,
@@ -100,6 +102,8 @@ pub struct Cluster {
     first_violation: Option<Violation>,
     corruption_probability: f64,
     has_frozen_plans: bool,
+    /// Whether most disks of a committee have ever been bad at once.
+    has_exceeded_fault_model: bool,
     alter_frame: Option<FrameEditor>,
     /// The nodes' tuning and reply delays; `None` draws a tuning for each start.
     load: Option<Load>,
@@ -137,6 +141,7 @@ impl Cluster {
             first_violation: None,
             corruption_probability: 0.0,
             has_frozen_plans: false,
+            has_exceeded_fault_model: false,
             alter_frame: None,
             load,
             fixture,

@@ -200,7 +200,11 @@ impl Cluster {
                     .map_err(Violation::from_error)?;
                 let may_be_late =
                     !self.processors.is_empty() || self.network.now <= machine.paused_until;
-                process.finish_queries(now.monotonic, may_be_late, output)
+                process.finish_queries(now.monotonic, may_be_late, output)?;
+                if process.has_found_loss && !self.has_exceeded_fault_model {
+                    return Err(Violation::FalseLoss(node));
+                }
+                Ok(())
             }
             Some(Process::Aggregator(driver)) => {
                 machine.refusals.observe_inputs(
@@ -264,7 +268,11 @@ impl Cluster {
                 result = process.handle_frame(*frame, now.monotonic, &mut outbox)
             }
             Event::Wake => result = process.handle_tick(now, &mut outbox),
-            Event::Synced { sequence, .. } => process.acceptor.handle_synced(sequence, &mut outbox),
+            Event::Synced { sequence, .. } => {
+                process
+                    .acceptor
+                    .handle_synced(sequence, now.monotonic, &mut outbox)
+            }
             _ => {}
         }
         process

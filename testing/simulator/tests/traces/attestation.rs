@@ -160,47 +160,6 @@ fn crash_before_the_voters_have_checked_a_new_epoch_stops_none_of_them() {
 }
 
 #[test]
-fn voter_that_has_missed_the_upgrades_of_its_peers_completes_a_quorum() {
-    for is_interrupted in [false, true] {
-        let mut cluster = start_cluster(1, 3600);
-        let request = create_request(&cluster, 0);
-        kill_nodes(&mut cluster, &A[3..4]);
-        cluster.hold_frames(|frame| [frame.sender, frame.receiver].contains(&A[4]));
-        for node in [A[2], A[0]] {
-            cluster.upgrade_node(node);
-            if is_interrupted {
-                cluster.run_for(RECOVERY_TIME);
-                cluster.restart_node(node, ProcessKilled);
-            }
-            cluster.run_for(ATTESTED_RECOVERY_TIME);
-        }
-        kill_nodes(&mut cluster, &A[2..3]);
-        cluster.drop_held_frames();
-        cluster.hold_frames(|_| false);
-        update_epoch(&mut cluster, A[0]);
-        cluster.propose_values(A[0], &[request], 2, true);
-        cluster.run_for(ATTESTED_RECOVERY_TIME);
-        assert_voting(&cluster, &[A[0], A[1], A[4]]);
-        assert_quorums(&cluster, request, 1);
-    }
-}
-
-#[test]
-fn upgraded_nodes_do_not_count_a_marker_that_was_left_on_another_machine() {
-    let mut cluster = start_cluster(1, 3600);
-    let request = vote_on_second_machine(&mut cluster);
-    kill_nodes(&mut cluster, &A[1..2]);
-    for &node in &A[2..] {
-        cluster.upgrade_node(node);
-        cluster.run_for(ATTESTED_RECOVERY_TIME);
-    }
-    assert_voting(&cluster, &A[2..]);
-    kill_nodes(&mut cluster, &A[2..3]);
-    cluster.start_node(A[0]);
-    assert_a0_waits(&mut cluster, request);
-}
-
-#[test]
 fn upgrading_nodes_do_not_recover_from_a_marker_that_was_left_on_another_machine() {
     let mut cluster = start_cluster(1, 3600);
     let request = vote_on_second_machine(&mut cluster);

@@ -75,7 +75,7 @@ fn the_highest_ballots_do_not_stop_the_committee() {
                     kind: PrepareKind::Ordinary,
                     keys: vec![create_request(&cluster, 0).key],
                 }),
-                wrap_request(RecoveryRequest::SyncEpoch(ballot.epoch)),
+                wrap_request(RecoveryRequest::SyncEpoch(ballot.epoch, None)),
                 wrap_request(RecoveryRequest::Fence(ballot.epoch)),
             ];
             println!("{:?}", messages[message_index]);
@@ -124,7 +124,7 @@ fn falsify_watermark(cluster: &mut Cluster, false_watermark_ms: u64) {
     cluster.alter_frames(move |frame| {
         if frame.sender == A[2]
             && let Message::Acceptor(AcceptorMessage::RecoveryReply {
-                reply: RecoveryReply::Watermark(watermark_ms),
+                reply: RecoveryReply::Watermark(watermark_ms, _),
                 ..
             }) = &mut frame.message
         {

@@ -1,6 +1,6 @@
 //! Uplink nodes that refuse queries or stop, and refusals that must leave before the deadline.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use nilhaven_manifest::MemberId;
@@ -134,23 +134,24 @@ fn the_deadline_of_a_request_that_waited_for_a_paused_node_allows_for_that_wait(
 fn a_server_that_sends_batches_but_receives_nothing_is_avoided_after_one_request() {
     let mut cluster = start_system(1);
     cluster.submit_request(create_request(&cluster, 1), 0);
-    let (_, server) = cluster
-        .run_until_frame(QUERY_DEADLINE, is_evaluate)
-        .unwrap();
     cluster.run_for(QUERY_DEADLINE);
 
-    let request_count = Rc::new(Cell::new(0));
-    let counter = Rc::clone(&request_count);
-    cluster.alter_frames(move |frame| {
-        counter.set(counter.get() + u32::from(is_evaluate(frame) && frame.receiver == server));
+    // The link fails at the first server that gets a request from now on.
+    let (server, request_count) = (Rc::new(OnceCell::new()), Rc::new(Cell::new(0)));
+    let (first_server, counter) = (Rc::clone(&server), Rc::clone(&request_count));
+    cluster.hold_frames(move |frame| {
+        if is_evaluate(frame) && frame.receiver == *first_server.get_or_init(|| frame.receiver) {
+            counter.set(counter.get() + 1);
+        }
+        frame.sender == UPLINK && Some(&frame.receiver) == first_server.get()
     });
-    cluster.hold_frames(move |frame| frame.sender == UPLINK && frame.receiver == server);
-    for serial in 0..5 {
+    for serial in 1..6 {
         cluster.submit_request(create_request(&cluster, 8 * serial + 1), 0);
+        cluster.run_for(5 * MILLISECOND);
         for _ in 0..20 {
             // Stands for the batches of other members' queries.
             cluster.inject_frame(Frame {
-                sender: server,
+                sender: *server.get().unwrap(),
                 receiver: UPLINK,
                 message: Message::Aggregator(AggregatorMessage::Rejected {
                     query_id: create_request(&cluster, 0).key.query_id,

@@ -1,17 +1,19 @@
-//! More bad disks than the fault model allows. No query ID may open a second value.
+//! More bad disks than the fault model allows. No query ID may open a second value, and verdicts must resume.
 
 use nilhaven_manifest::MemberId;
 use nilhaven_protocol::member::Outcome;
-use nilhaven_protocol::message::{MemberMessage, Rejection};
+use nilhaven_protocol::message::{AggregatorMessage, MemberMessage, Rejection};
 use nilhaven_protocol::query::MAX_FUTURE_MS;
-use nilhaven_simulator::DiskFault::{self, Moved, ProcessKilled, Replaced};
+use nilhaven_protocol::timing::QUERY_DEADLINE;
+use nilhaven_simulator::DiskFault::{self, Moved, ProcessKilled, Replaced, UnsyncedLost};
 
 use crate::covering::*;
 use crate::*;
 
 const QUERIER: MemberId = MemberId(3);
-/// Enough for a recovery, and for the wait until new query IDs are above its watermark.
-const EXPIRY_TIME: Micros = MAX_FUTURE_MS * MILLISECOND + 5 * SECOND;
+/// Enough for a recovery, and for the wait until new query IDs are above the lost ones.
+const EXPIRY_TIME: Micros = MAX_FUTURE_MS * MILLISECOND + 8 * SECOND;
+const DAY_MS: i64 = 86_400_000;
 
 fn restart_together(cluster: &mut Cluster, nodes: &[NodeId], fault: DiskFault) {
     for &node in nodes {
@@ -20,10 +22,31 @@ fn restart_together(cluster: &mut Cluster, nodes: &[NodeId], fault: DiskFault) {
     nodes.iter().for_each(|&node| cluster.start_node(node));
 }
 
-/// Simulated member nodes save no openings.
-fn restart_querier(cluster: &mut Cluster) {
+fn restart_querier(cluster: &mut Cluster, fault: DiskFault) {
     let nodes = cluster.list_member_nodes(QUERIER);
-    restart_together(cluster, &nodes, ProcessKilled);
+    restart_together(cluster, &nodes, fault);
+}
+
+fn back_up_disks(cluster: &mut Cluster) {
+    A[..3].iter().for_each(|&node| cluster.back_up_disk(node));
+}
+
+fn restore_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.restore_disk(node));
+    nodes.iter().for_each(|&node| cluster.start_node(node));
+}
+
+fn set_clocks(cluster: &mut Cluster, offset_ms: i64) {
+    (A[..3].iter()).for_each(|&node| cluster.set_clock_offset(node, offset_ms));
+}
+
+/// Leaves each member node with only its own evidence.
+fn drop_loss_reports(cluster: &mut Cluster) {
+    cluster.alter_frames(|frame| {
+        if let Message::Member(MemberMessage::Ping(ping)) = &mut frame.message {
+            ping.lost_timestamps = Default::default();
+        }
+    });
 }
 
 /// Returns a new request of `member` that has got a verdict.
@@ -34,28 +57,169 @@ fn decide_request(cluster: &mut Cluster, member: MemberId) -> Request {
     request
 }
 
-/// Asserts that no retry of `request` opens a value, and that new queries get verdicts in the end.
 #[track_caller]
-fn assert_request_expires(cluster: &mut Cluster, request: Request) {
-    let end = cluster.get_time() + EXPIRY_TIME;
+fn assert_no_second_value(cluster: &mut Cluster, request: Request, duration: Micros) {
+    let end = cluster.get_time() + duration;
     while cluster.get_time() < end {
         let outcome = run_request(cluster, request);
         assert!(
-            matches!(outcome, Outcome::Rejected(_)),
+            matches!(outcome, Outcome::Rejected(_) | Outcome::FutureId),
             "the query ID has a second value: {outcome:?}"
         );
     }
+}
+
+/// Asserts that no retry of `request` opens a value, and that new queries get verdicts in the end.
+#[track_caller]
+fn assert_request_expires(cluster: &mut Cluster, request: Request) {
+    assert_no_second_value(cluster, request, EXPIRY_TIME);
     let expired = Outcome::Rejected(Rejection::Expired);
     assert_eq!(run_request(cluster, request), expired);
     decide_request(cluster, QUERIER);
 }
 
 #[test]
-fn earlier_ids_expire_after_all_disks_are_emptied() {
+fn earlier_ids_expire_after_most_or_all_disks_are_emptied() {
+    for emptied_count in [2, 3] {
+        let mut cluster = start_system(1);
+        let request = Request::new(QUERIER.0, cluster.get_unix_ms() + MAX_FUTURE_MS - 10, 0);
+        get_sums(run_request(&mut cluster, request));
+        restart_together(&mut cluster, &A[..emptied_count], Replaced);
+        // The first attempts end after they have synced an epoch.
+        cluster.run_for(200 * MILLISECOND);
+        restart_together(&mut cluster, &A[..emptied_count], ProcessKilled);
+        assert_request_expires(&mut cluster, request);
+    }
+}
+
+#[test]
+fn earlier_ids_expire_after_every_node_restarts_and_the_aggregators_disks_are_empty() {
+    let mut cluster = start_system(1);
+    drop_loss_reports(&mut cluster);
+    let request = decide_request(&mut cluster, QUERIER);
+    (A[..3].iter()).for_each(|&node| cluster.crash_node_unchecked(node, Replaced));
+    let nodes = cluster.list_nodes();
+    restart_together(&mut cluster, &nodes, UnsyncedLost);
+    assert_request_expires(&mut cluster, request);
+}
+
+#[test]
+fn power_failure_of_every_node_keeps_the_answers_and_refuses_no_new_query() {
+    let mut cluster = start_system(1);
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    let expected = get_sums(run_request(&mut cluster, request));
+    let unused_request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    cluster.crash_node(A[0], Replaced);
+    let nodes = cluster.list_nodes();
+    restart_together(&mut cluster, &nodes, UnsyncedLost);
+    cluster.change_levels(OWNER);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(get_sums(run_request(&mut cluster, request)), expected);
+    get_sums(run_request(&mut cluster, unused_request));
+    assert_eq!(cluster.check_history(), Ok(()));
+}
+
+#[test]
+fn votes_that_a_power_failure_finds_unsynced_are_no_loss() {
+    let mut cluster = start_system(1);
+    (A[..3].iter()).for_each(|&node| cluster.set_disk_stalled(node, true));
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    run_request(&mut cluster, request);
+    cluster.run_for(SECOND);
+    restart_together(&mut cluster, &A[..3], UnsyncedLost);
+    (A[..3].iter()).for_each(|&node| cluster.set_disk_stalled(node, false));
+    cluster.run_for(2 * SECOND);
+    get_sums(run_request(&mut cluster, request));
+}
+
+#[test]
+fn gateway_notices_old_disks_from_its_shares_alone() {
+    let mut cluster = start_system(1);
+    back_up_disks(&mut cluster);
+    cluster.hold_frames(|frame| {
+        matches!(
+            frame.message,
+            Message::Aggregator(AggregatorMessage::Status(_))
+        )
+    });
+    let request = decide_request(&mut cluster, QUERIER);
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    restore_disks(&mut cluster, &A[..3]);
+    assert_request_expires(&mut cluster, request);
+}
+
+#[test]
+fn loss_that_spares_the_last_value_expires_the_earlier_ones() {
+    let mut cluster = start_system(1);
+    back_up_disks(&mut cluster);
+    let request = decide_request_without_a2(&mut cluster);
+    let last_request = decide_request(&mut cluster, QUERIER);
+    assert!(cluster.holds_value(A[2], &last_request.key));
+    restore_disks(&mut cluster, &A[..2]);
+    assert_request_expires(&mut cluster, request);
+}
+
+#[test]
+fn other_members_protect_a_querier_that_has_lost_its_own_disks() {
+    let mut cluster = start_system(1);
+    back_up_disks(&mut cluster);
+    // Only the announcement of the vote reaches the other members.
+    cluster.hold_frames(|frame| matches!(frame.message, Message::Member(MemberMessage::Ping(_))));
+    let request = decide_request(&mut cluster, QUERIER);
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    restart_querier(&mut cluster, Replaced);
+    restore_disks(&mut cluster, &A[..3]);
+    assert_request_expires(&mut cluster, request);
+}
+
+#[test]
+fn shares_of_a_run_count_only_after_its_history() {
     let mut cluster = start_system(1);
     let request = decide_request(&mut cluster, QUERIER);
+    let last_logs = std::cell::RefCell::new(std::collections::BTreeMap::new());
+    // The querier keeps getting each acceptor's earlier status, as if those frames were delayed.
+    cluster.alter_frames(move |frame| {
+        if let Message::Aggregator(AggregatorMessage::Status(status)) = &mut frame.message {
+            let mut logs = last_logs.borrow_mut();
+            status.log = logs
+                .entry(frame.sender)
+                .or_insert(status.log.take())
+                .clone();
+        }
+    });
+    cluster.run_for(SECOND);
     restart_together(&mut cluster, &A[..3], Replaced);
-    assert_request_expires(&mut cluster, request);
+    assert_no_second_value(&mut cluster, request, 5 * SECOND);
+}
+
+#[test]
+fn query_in_flight_is_refused_once_a_loss_is_relayed() {
+    let mut cluster = start_system(1);
+    let request = decide_request(&mut cluster, QUERIER);
+    drop_loss_reports(&mut cluster);
+    restart_querier(&mut cluster, Replaced);
+    restart_together(&mut cluster, &A[..3], Replaced);
+    cluster.run_for(6 * SECOND);
+    cluster.hold_frames(|frame| {
+        matches!(
+            frame.message,
+            Message::Aggregator(AggregatorMessage::Shares(_))
+        )
+    });
+    cluster.submit_request(request, 0);
+    cluster.run_for(QUERY_DEADLINE / 4);
+    cluster.alter_frames(|_| {});
+    for member in [0, 1].map(MemberId) {
+        cluster.reset_links(cluster.list_member_nodes(member)[0]);
+    }
+    cluster.run_for(QUERY_DEADLINE / 4);
+    assert!(cluster.holds_value(A[0], &request.key));
+    cluster.hold_frames(|_| false);
+    cluster.run_for(QUERY_DEADLINE / 2);
+    let outcome = cluster.answers.pop().unwrap().outcome;
+    assert_eq!(outcome, Outcome::Rejected(Rejection::Unavailable));
 }
 
 #[test]
@@ -66,33 +230,75 @@ fn earlier_ids_expire_after_disks_are_emptied_while_the_clocks_are_behind() {
         // The last opening has an ID that the wrong clocks admit too.
         let old_request = Request::new(QUERIER.0, cluster.get_unix_ms() - 600_000, 0);
         get_sums(run_request(&mut cluster, old_request));
-        (A[..3].iter()).for_each(|&node| cluster.set_clock_offset(node, -300_000));
+        set_clocks(&mut cluster, -300_000);
         restart_together(&mut cluster, &A[..emptied_count], Replaced);
         cluster.run_for(5 * SECOND);
-        (A[..3].iter()).for_each(|&node| cluster.set_clock_offset(node, 0));
+        set_clocks(&mut cluster, 0);
         cluster.run_for(2 * SECOND);
         assert_request_expires(&mut cluster, request);
     }
 }
 
 #[test]
-fn another_member_is_a_witness_for_a_querier_that_has_restarted() {
+fn id_of_a_sibling_that_is_down_stays_closed_while_the_clocks_stay_behind() {
     let mut cluster = start_system(1);
-    let request = decide_request(&mut cluster, QUERIER);
-    decide_request(&mut cluster, OWNER);
-    restart_together(&mut cluster, &A[..3], Replaced);
-    restart_querier(&mut cluster);
-    assert_request_expires(&mut cluster, request);
+    drop_loss_reports(&mut cluster);
+    let sibling = cluster.list_member_nodes(QUERIER)[1];
+    cluster.hold_frames(|frame| matches!(frame.message, Message::Sibling(_)));
+    cluster.run_for(2 * SECOND);
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    cluster.submit_request(request, 1);
+    cluster.run_for(QUERY_DEADLINE);
+    get_sums(cluster.answers.pop().unwrap().outcome);
+    cluster.crash_node(sibling, ProcessKilled);
+    set_clocks(&mut cluster, -70_000);
+    restart_together(&mut cluster, &A[..2], Replaced);
+    assert_no_second_value(&mut cluster, request, 70 * SECOND + EXPIRY_TIME);
+    let new_request = Request::new(QUERIER.0, cluster.get_unix_ms() - 70_000, 0);
+    get_sums(run_request(&mut cluster, new_request));
 }
 
 #[test]
-#[should_panic(expected = "the query ID has a second value")]
-fn known_issue_empty_disks_reopen_ids_if_the_witnesses_are_lost_too() {
+fn clocks_that_are_ahead_before_during_or_after_a_loss_stop_no_later_query() {
+    for error_index in 0..3 {
+        let mut cluster = start_system(1);
+        set_clocks(&mut cluster, 7_000);
+        cluster.run_for(2 * SECOND);
+        let request = decide_request(&mut cluster, QUERIER);
+        for index in 0..3 {
+            set_clocks(&mut cluster, if index == error_index { DAY_MS } else { 0 });
+            if index == 1 {
+                restart_together(&mut cluster, &A[..3], Replaced);
+            }
+            cluster.run_for(3 * SECOND);
+            if (index, error_index) == (0, 0) {
+                let early_request =
+                    Request::new(QUERIER.0, cluster.get_unix_ms() + DAY_MS as u64, 0);
+                get_sums(run_request(&mut cluster, early_request));
+            }
+        }
+        set_clocks(&mut cluster, 0);
+        assert_request_expires(&mut cluster, request);
+    }
+}
+
+#[test]
+fn member_that_feigns_a_loss_stops_only_its_own_queries() {
     let mut cluster = start_system(1);
-    let request = decide_request(&mut cluster, QUERIER);
-    restart_querier(&mut cluster);
-    restart_together(&mut cluster, &A[..3], Replaced);
-    assert_request_expires(&mut cluster, request);
+    cluster.alter_frames(|frame| {
+        if let Message::Member(MemberMessage::Ping(ping)) = &mut frame.message
+            && is_node_of(frame.sender, &[OWNER.0.into()])
+        {
+            ping.lost_timestamps.insert_range(0..u64::MAX);
+        }
+    });
+    cluster.run_for(2 * SECOND);
+    decide_request(&mut cluster, QUERIER);
+    let request = Request::new(OWNER.0, cluster.get_unix_ms(), 0);
+    assert_no_second_value(&mut cluster, request, QUERY_DEADLINE);
+    cluster.alter_frames(|_| {});
+    cluster.run_for(2 * SECOND);
+    decide_request(&mut cluster, OWNER);
 }
 
 #[test]
@@ -107,34 +313,40 @@ fn earlier_ids_expire_after_a_majority_restarts_on_earlier_machines() {
 }
 
 #[test]
-fn earlier_ids_expire_after_a_replacement_during_the_recovery_of_others() {
-    let mut cluster = start_cluster(1, 3600);
-    let request = create_request(&cluster, 0);
-    run_ballot_on(&mut cluster, A[0], request, &A[..3]);
+fn earlier_ids_expire_after_a_replacement_during_the_recovery_of_another() {
+    let mut cluster = start_system(1);
+    let request = decide_request_without_a2(&mut cluster);
     cluster.hold_frames(|frame| get_recovery_request(frame) == Some(&RecoveryRequest::Confirm));
-    restart_together(&mut cluster, &A[..2], Replaced);
+    restart_together(&mut cluster, &A[..1], Replaced);
     cluster.run_for(RECOVERY_TIME);
-    restart_together(&mut cluster, &A[2..3], Replaced);
+    restart_together(&mut cluster, &A[1..2], Replaced);
     cluster.hold_frames(|_| false);
-    cluster.run_for(EXPIRY_TIME);
-    assert_voting(&cluster, &A);
-    run_ballot_on(&mut cluster, A[0], request, &A[..3]);
-    assert_eq!(cluster.checker.count_quorums(&request.key), 1);
+    assert_request_expires(&mut cluster, request);
 }
 
-#[test]
-fn a_value_that_an_acceptor_has_missed_since_its_recovery_is_no_loss() {
-    let mut cluster = start_system(1);
+/// Returns a decided request whose accept a2 has missed.
+fn decide_request_without_a2(cluster: &mut Cluster) -> Request {
     cluster.alter_frames(|frame| {
         if let Message::Member(MemberMessage::Submit(_)) = frame.message {
             frame.receiver = A[0];
         }
     });
     cluster.hold_frames(|frame| is_accept(frame) && frame.receiver == A[2]);
-    let request = decide_request(&mut cluster, QUERIER);
+    let request = decide_request(cluster, QUERIER);
     cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    cluster.alter_frames(|_| {});
     assert!(!cluster.holds_value(A[2], &request.key));
-    cluster.reset_links(A[2]);
-    cluster.run_for(SECOND);
+    request
+}
+
+#[test]
+fn a_value_that_an_acceptor_has_missed_since_its_recovery_is_no_loss() {
+    let mut cluster = start_system(1);
+    let request = decide_request_without_a2(&mut cluster);
+    restart_querier(&mut cluster, ProcessKilled);
+    cluster.run_for(2 * SECOND);
     assert_voting(&cluster, &A[..3]);
+    get_sums(run_request(&mut cluster, request));
+    assert_eq!(cluster.check_history(), Ok(()));
 }

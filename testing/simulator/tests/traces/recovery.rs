@@ -42,7 +42,7 @@ fn a_source_that_restarts_during_the_merge_does_not_count() {
 fn is_epoch_sync_by_a1(frame: &Frame) -> bool {
     frame.sender == A[1]
         && frame.receiver != A[1]
-        && matches!(get_recovery_request(frame), Some(SyncEpoch(_)))
+        && matches!(get_recovery_request(frame), Some(SyncEpoch(..)))
 }
 
 /// a0 promises a ballot in the epoch that a1 announces, and forgets it. Then a lower ballot gets

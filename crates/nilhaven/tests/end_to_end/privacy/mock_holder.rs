@@ -196,6 +196,8 @@ impl<'a> MockHolder<'a> {
                 sent_at: now,
                 round_trip: Some(self.round_trip_us),
                 min_round_trip: self.round_trip_us,
+                known_run_id: None,
+                lost_timestamps: Default::default(),
                 manifest_version: self
                     .cluster
                     .processes

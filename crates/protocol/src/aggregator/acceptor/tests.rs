@@ -7,12 +7,11 @@ use nilhaven_manifest::testing::generate_consortium;
 use super::*;
 use crate::consortium::{Consortium, Version};
 use crate::decision_store::MemoryStore;
-use crate::message::{Message, Prepare, PrepareKind, PromiseException, Witness};
-use crate::query::{Fingerprint, MAX_FUTURE_MS, QueryKey};
+use crate::message::{Message, Prepare, PrepareKind, PromiseException};
+use crate::query::{Fingerprint, QueryKey};
 use crate::value::{Ballot, Basis, Entry, Proposal};
 
 const START_MS: u64 = 1_800_000_000_000;
-const DAY_MS: i64 = 86_400_000;
 
 fn create_key(unix_ms: u64) -> QueryKey {
     QueryKey {
@@ -158,7 +157,7 @@ impl Committee {
         let (acceptor, outbox) = (&mut self.acceptors[sender], &mut self.outboxes[sender]);
         acceptor.handle_tick(self.now, unix_ms, outbox).unwrap();
         if !self.stalled.contains(&sender) {
-            acceptor.handle_synced(acceptor.get_last_sequence(), outbox);
+            acceptor.handle_synced(acceptor.get_last_sequence(), self.now, outbox);
         }
         for frame in std::mem::take(outbox).into_frames() {
             self.largest_frame_bytes = self.largest_frame_bytes.max(frame.bytes.len());
@@ -232,41 +231,8 @@ impl Committee {
         (self.collect_votes(nodes, AcceptorMessage::Accept(accept.into()))).len()
     }
 
-    /// Has `nodes` choose a value, and returns the witness of a member node that has restarted since.
-    fn create_saved_witness(&mut self, nodes: &[usize]) -> Witness {
-        let unix_ms = (self.get_unix_ms()).saturating_add_signed(self.clock_error_ms.unwrap_or(0));
-        let (key, ballot) = (create_key(unix_ms), self.create_ballot());
-        assert_eq!(self.accept_value(nodes, key, ballot), nodes.len());
-        Witness {
-            query_id: key.query_id,
-            ballot,
-            age: 0,
-            opened_at_ms: Some(unix_ms),
-        }
-    }
-
-    fn deliver_witness(&mut self, index: usize, witness: Witness) {
-        (self.acceptors[index].witnesses).insert(MemberId(0), 0, witness, self.now);
-        self.run_for(SECOND);
-    }
-
-    /// Has every node recover on an empty store while the clock has `clock_error_ms`.
-    fn replace_all_nodes(&mut self, clock_error_ms: i64) {
-        self.clock_error_ms = Some(clock_error_ms);
-        (0..self.acceptors.len()).for_each(|index| drop(self.replace_node(index, 0)));
-        self.run_for(2 * SECOND);
-    }
-
     fn get_watermark_ms(&self, index: usize) -> u64 {
         self.acceptors[index].get_store().get_marks().watermark_ms
-    }
-
-    /// Returns whether node `index` promises the key of `witness` as one without a value.
-    fn is_key_unused(&mut self, index: usize, witness: Witness) -> bool {
-        let key = create_key(witness.query_id.get_timestamp_ms());
-        self.prepare_key(&[index], key, 0, self.create_ballot())
-            .get(&index)
-            == Some(&None)
     }
 
     /// Prepares `key` at `nodes`, and returns the exception in each promise.
@@ -408,7 +374,7 @@ fn source_refuses_an_epoch_that_another_process_of_the_node_may_enter() {
         };
         committee.deliver_message(sender, 0, message);
         let (acceptor, outbox) = (&mut committee.acceptors[0], &mut committee.outboxes[0]);
-        acceptor.handle_synced(acceptor.get_last_sequence(), outbox);
+        acceptor.handle_synced(acceptor.get_last_sequence(), committee.now, outbox);
         std::mem::take(outbox).into_frames().iter().any(|frame| {
             Message::decode_frame(frame.destination, frame.destination, &frame.bytes).any(
                 |message| {
@@ -423,7 +389,7 @@ fn source_refuses_an_epoch_that_another_process_of_the_node_may_enter() {
             )
         })
     };
-    let sync_epoch = RecoveryRequest::SyncEpoch;
+    let sync_epoch = |epoch| RecoveryRequest::SyncEpoch(epoch, None);
     assert!(is_synced(1, 100, sync_epoch(7)));
     assert!(is_synced(1, 100, sync_epoch(7)), "a retransmission");
     assert!(!is_synced(1, 101, sync_epoch(7)), "another recovery");
@@ -449,291 +415,6 @@ fn node_that_has_missed_restarts_of_its_peers_votes_without_a_recovery() {
         committee.accept_value(&[0, 1, 4], create_key(START_MS), ballot),
         3
     );
-}
-
-#[test]
-fn earlier_ids_expire_after_a_majority_has_been_replaced() {
-    // Two machines, two organizations, and all three organizations.
-    for (replaced_count, roster) in [(2, 0), (2, 2), (3, 3)] {
-        let mut committee = Committee::start(3);
-        let key = create_key(committee.get_unix_ms() + MAX_FUTURE_MS);
-        assert_eq!(
-            committee.accept_value(&[0, 1], key, committee.create_ballot()),
-            2
-        );
-        committee.set_roster(2, roster);
-        (0..replaced_count).for_each(|index| drop(committee.replace_node(index, roster)));
-        // The first attempts end after they have synced an epoch.
-        committee.run_for(100 * MILLISECOND);
-        for index in 0..replaced_count {
-            committee.restart_node(index);
-            committee.set_roster(index, roster);
-        }
-        committee.run_for(2 * SECOND + MAX_FUTURE_MS * MILLISECOND);
-
-        let promises = committee.prepare_key(&[0, 1], key, roster, committee.create_ballot());
-        let expired = Some(PromiseException::Expired);
-        assert_eq!(promises, [(0, expired.clone()), (1, expired)].into());
-        let new_key = create_key(committee.get_unix_ms());
-        let promises = committee.prepare_key(&[0, 1], new_key, roster, committee.create_ballot());
-        assert_eq!(promises, [(0, None), (1, None)].into());
-    }
-}
-
-#[test]
-fn missed_value_is_no_loss_after_a_step_of_the_clock() {
-    // At the recovery, at the opening, and at the arrival of the witness.
-    for errors_ms in [
-        (DAY_MS, Some(0), Some(0)),
-        (DAY_MS, None, None),
-        (DAY_MS, Some(DAY_MS), Some(0)),
-        (0, Some(0), Some(DAY_MS)),
-        (0, Some(DAY_MS), Some(DAY_MS)),
-        (-DAY_MS, Some(-DAY_MS), Some(0)),
-    ] {
-        let mut committee = Committee::start(3);
-        committee.replace_all_nodes(errors_ms.0);
-        committee.clock_error_ms = errors_ms.1;
-        let witness = committee.create_saved_witness(&[1, 2]);
-        committee.clock_error_ms = errors_ms.2;
-        committee.deliver_witness(0, witness);
-        committee.clock_error_ms = Some(0);
-        committee.run_for(SECOND);
-        assert_eq!(committee.acceptors[0].loss_witness, None, "{errors_ms:?}");
-        assert!(committee.is_key_unused(0, witness), "{errors_ms:?}");
-    }
-}
-
-#[test]
-fn loss_expires_only_earlier_ids_after_a_step_of_the_clock() {
-    // At the recovery, and at the arrival of the witness.
-    for errors_ms in [
-        (0, 0),
-        (DAY_MS, 0),
-        (0, DAY_MS),
-        (-DAY_MS, 0),
-        (0, -DAY_MS),
-        (-DAY_MS, -DAY_MS),
-        (-10_000, -10_000),
-        (-1_000, -1_000),
-    ] {
-        let mut committee = Committee::start(3);
-        let witness = committee.create_saved_witness(&[0, 1, 2]);
-        let last_id_ms = witness.opened_at_ms.unwrap() + MAX_FUTURE_MS;
-        committee.replace_all_nodes(errors_ms.0);
-        committee.clock_error_ms = Some(errors_ms.1);
-        for index in 0..3 {
-            committee.deliver_witness(index, witness);
-            assert!(!committee.is_key_unused(index, witness), "{errors_ms:?}");
-        }
-        committee.clock_error_ms = Some(0);
-        committee.run_for(MAX_FUTURE_MS * MILLISECOND);
-        for index in 0..3 {
-            assert!(
-                committee.get_watermark_ms(index) > last_id_ms,
-                "{errors_ms:?}"
-            );
-            assert!(committee.is_voting(index), "{errors_ms:?}");
-        }
-    }
-}
-
-#[test]
-fn saved_witness_shows_a_loss_that_precedes_a_rolling_restart() {
-    let mut committee = Committee::start(5);
-    let witness = committee.create_saved_witness(&[0, 1, 2]);
-    committee.replace_all_nodes(0);
-    for index in 0..5 {
-        committee.restart_node(index);
-        committee.run_for(SECOND);
-    }
-    committee.deliver_witness(0, witness);
-    assert!(committee.get_watermark_ms(0) > witness.query_id.get_timestamp_ms());
-}
-
-#[test]
-fn missed_value_blocks_its_member_but_is_no_loss_while_a_peer_recovers_it() {
-    let mut committee = Committee::start(3);
-    let witness = committee.create_saved_witness(&[1, 2]);
-    committee.replace_node(1, 0);
-    committee.partitioned = vec![2];
-    committee.deliver_witness(0, witness);
-    assert!(committee.is_voting(0) && !committee.is_key_unused(0, witness));
-    committee.partitioned.clear();
-    committee.run_for(SECOND);
-    assert!(committee.is_key_unused(0, witness));
-    assert_eq!(committee.acceptors[0].loss_witness, None);
-}
-
-#[test]
-fn missed_value_that_the_peers_have_expired_is_no_loss() {
-    let mut committee = Committee::start(3);
-    let witness = committee.create_saved_witness(&[1, 2]);
-    let watermark_ms = witness.query_id.get_timestamp_ms() + 1000;
-    for acceptor in &mut committee.acceptors[1..] {
-        acceptor.registers.raise_watermark(watermark_ms).unwrap();
-    }
-    committee.deliver_witness(0, witness);
-    assert_eq!(committee.get_watermark_ms(0), watermark_ms);
-    committee.create_saved_witness(&[0, 1, 2]);
-}
-
-#[test]
-fn false_witness_stores_no_watermark_and_ends_with_the_removal_of_its_member() {
-    let mut committee = Committee::start(3);
-    let witness = Witness {
-        query_id: create_key(2 * START_MS).query_id,
-        ballot: committee.create_ballot(),
-        age: 0,
-        opened_at_ms: Some(u64::MAX),
-    };
-    committee.deliver_witness(0, witness);
-    assert_eq!(committee.acceptors[0].loss_witness, Some(MemberId(0)));
-    let mut manifest = committee.acceptors[0]
-        .versions
-        .get_newest()
-        .manifest
-        .clone();
-    let secrets = generate_consortium(2, 3, 2, 2, &mut StdRng::seed_from_u64(1)).aggregator_secrets
-        [0]
-    .clone();
-    manifest.members.remove(0);
-    manifest
-        .cohorts
-        .iter_mut()
-        .for_each(|cohort| cohort.retain(|&member| member != MemberId(0)));
-    committee.acceptors[0].set_versions(Versions::new(Version {
-        consortium: Consortium::new(manifest),
-        secrets,
-        installed_at: None,
-    }));
-    committee.run_for(SECOND);
-    assert!(committee.is_voting(0));
-    assert_eq!(committee.get_watermark_ms(0), 1);
-}
-
-/// Loses two values while the clock is 75 s behind, with a witness only of the earlier. Returns the later.
-fn lose_unwitnessed_value(committee: &mut Committee) -> Witness {
-    let witness = committee.create_saved_witness(&[0, 1, 2]);
-    committee.run_for(65 * SECOND);
-    let unwitnessed = committee.create_saved_witness(&[0, 1, 2]);
-    committee.replace_all_nodes(-75_000);
-    committee.deliver_witness(0, witness);
-    committee.run_for(15 * SECOND);
-    unwitnessed
-}
-
-#[test]
-fn late_correction_of_a_clock_that_a_witness_shows_to_be_behind_raises_the_watermark() {
-    let mut committee = Committee::start(3);
-    let unwitnessed = lose_unwitnessed_value(&mut committee);
-    for error_ms in [0, DAY_MS, 0] {
-        committee.clock_error_ms = Some(error_ms);
-        committee.run_for(20 * SECOND);
-    }
-    assert!(committee.is_voting(0) && !committee.is_key_unused(0, unwitnessed));
-}
-
-/// Loses a value, and runs until node 0 votes again with a clock that its witness shows to be 7 s behind.
-fn lose_value_during_backward_step() -> Committee {
-    let mut committee = Committee::start(3);
-    committee.clock_error_ms = Some(7_000);
-    let witness = committee.create_saved_witness(&[0, 1, 2]);
-    committee.replace_all_nodes(0);
-    committee.deliver_witness(0, witness);
-    committee.run_for(70 * SECOND);
-    assert!(committee.is_voting(0) && !committee.is_key_unused(0, witness));
-    committee
-}
-
-#[track_caller]
-fn assert_voting_after_clock_error(committee: &mut Committee, error_ms: i64, duration: Micros) {
-    committee.clock_error_ms = Some(error_ms);
-    committee.run_for(duration);
-    committee.clock_error_ms = Some(0);
-    committee.run_for(SECOND);
-    assert!(committee.is_voting(0), "the clock error stops the acceptor");
-}
-
-#[test]
-#[should_panic(expected = "the clock error stops the acceptor")]
-fn known_issue_a_brief_clock_error_of_a_day_raises_the_watermark_of_a_loss() {
-    let mut committee = lose_value_during_backward_step();
-    for duration in [2 * SECOND, 50 * SECOND, 50 * SECOND] {
-        assert_voting_after_clock_error(&mut committee, DAY_MS, duration);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the clock error stops the acceptor")]
-fn known_issue_a_clock_error_raises_the_watermark_of_a_loss_after_the_retention_period() {
-    let mut committee = lose_value_during_backward_step();
-    let manifest = &committee.acceptors[0].versions.get_newest().manifest;
-    committee.run_for(Micros::from(manifest.retention_s + 60) * SECOND);
-    assert_voting_after_clock_error(&mut committee, DAY_MS, 120 * SECOND);
-}
-
-#[test]
-fn lasting_correction_by_a_day_expires_lost_ids_above_an_old_witness() {
-    let mut committee = Committee::start(3);
-    committee.clock_error_ms = Some(7_000 - DAY_MS);
-    let witness = committee.create_saved_witness(&[0, 1, 2]);
-    committee.clock_error_ms = Some(0);
-    let unwitnessed = committee.create_saved_witness(&[0, 1, 2]);
-    committee.replace_all_nodes(-DAY_MS);
-    committee.deliver_witness(0, witness);
-    committee.run_for(15 * SECOND);
-    committee.clock_error_ms = Some(0);
-    for _ in 0..60 {
-        committee.run_for(SECOND);
-        assert!(!committee.is_key_unused(0, unwitnessed));
-    }
-    assert!(committee.is_voting(0));
-    assert!(committee.get_watermark_ms(0) > unwitnessed.query_id.get_timestamp_ms());
-}
-
-#[test]
-#[should_panic(expected = "the clock error stops the acceptor")]
-fn known_issue_a_clock_error_soon_after_a_loss_counts_as_a_correction() {
-    assert_voting_after_clock_error(&mut lose_value_during_backward_step(), 600_000, 2 * SECOND);
-}
-
-#[test]
-fn witness_protects_the_lost_ids_of_other_members_while_the_clock_stays_behind() {
-    let mut committee = Committee::start(3);
-    let unwitnessed = committee.create_saved_witness(&[0, 1, 2]);
-    committee.run_for(300 * SECOND);
-    let witness = committee.create_saved_witness(&[]);
-    committee.replace_all_nodes(-420_000);
-    (committee.acceptors[0].witnesses).insert(MemberId(1), 0, witness, committee.now);
-    // The clock reaches the timestamp of `unwitnessed`, so gateways admit that ID.
-    committee.run_for(120 * SECOND);
-    assert!(!committee.is_key_unused(0, unwitnessed));
-}
-
-#[test]
-#[should_panic(expected = "the query ID can open again")]
-fn known_issue_a_clock_that_stays_behind_reopens_lost_ids_above_every_witness() {
-    let mut committee = Committee::start(3);
-    let unwitnessed = lose_unwitnessed_value(&mut committee);
-    committee.run_for(60 * SECOND);
-    assert!(
-        !committee.is_key_unused(0, unwitnessed),
-        "the query ID can open again"
-    );
-}
-
-/// The member cheats, or the lost value is from a time when the clocks were ahead.
-#[test]
-#[should_panic(expected = "one member stops the acceptor")]
-fn known_issue_a_witness_of_a_future_id_stops_an_acceptor() {
-    let mut committee = Committee::start(3);
-    committee.clock_error_ms = Some(DAY_MS);
-    let witness = committee.create_saved_witness(&[]);
-    committee.clock_error_ms = Some(0);
-    committee.deliver_witness(0, witness);
-    committee.run_for(120 * SECOND);
-    assert!(committee.is_voting(0), "one member stops the acceptor");
 }
 
 #[test]
@@ -810,7 +491,11 @@ fn acceptor_does_not_vote_until_its_stalled_disk_syncs_in_time() {
     assert!(!committee.is_voting(0));
 
     let acceptor = &mut committee.acceptors[0];
-    acceptor.handle_synced(acceptor.get_last_sequence(), &mut Outbox::default());
+    acceptor.handle_synced(
+        acceptor.get_last_sequence(),
+        committee.now,
+        &mut Outbox::default(),
+    );
     committee.run_for(SECOND);
     assert!(
         !committee.is_voting(0),
@@ -874,25 +559,4 @@ fn committee_with_full_disks_votes_again_once_its_values_have_expired() {
         committee.run_for(6 * SECOND);
         assert!((0..3).all(|index| committee.is_voting(index)));
     }
-}
-
-#[test]
-#[should_panic(expected = "the earlier processes choose a second value")]
-fn known_issue_a_replaced_majority_that_still_runs_forms_a_quorum() {
-    let mut committee = Committee::start(3);
-    let earlier_ballot = committee.create_ballot();
-    let replaced = [0, 1].map(|index| committee.replace_node(index, 0));
-    committee.run_for(2 * SECOND + MAX_FUTURE_MS * MILLISECOND);
-    let key = create_key(committee.get_unix_ms());
-    assert_eq!(
-        committee.accept_value(&[0, 1, 2], key, committee.create_ballot()),
-        3
-    );
-    committee.acceptors.splice(..2, replaced);
-    committee.partitioned = vec![2];
-    let vote_count = committee.accept_value(&[0, 1], key, earlier_ballot);
-    assert!(
-        vote_count < 2,
-        "the earlier processes choose a second value"
-    );
 }

@@ -134,6 +134,8 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             min_round_trip: 0,
             manifest_version,
             is_responder_ready: true,
+            known_run_id: None,
+            lost_timestamps: Default::default(),
         };
         responders.handle_ping(MemberId(member), 0, &ping, 0);
         transitions.observe_ping(MemberId(member), &ping);

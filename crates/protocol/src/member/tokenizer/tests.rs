@@ -31,6 +31,8 @@ const fn get_address(aggregator: u8) -> AggregatorAddress {
 fn create_status(ping_time: Micros) -> Status {
     Status {
         budget_use: None,
+        log: None,
+        lost_timestamps: Default::default(),
         member_round_trip: 0,
         echo: Some(ping_time),
         now: Now {
@@ -74,6 +76,7 @@ impl Fixture {
             key: CombinedKey::from_shares(public_keys, &consortium.key_shares).unwrap(),
             key_shares: consortium.key_shares,
             context: Context {
+                log_check: Default::default(),
                 member: MemberId(0),
                 versions: Versions::new(Version {
                     consortium: Consortium::new(consortium.manifest),

@@ -1,0 +1,254 @@
+use super::*;
+use crate::log_history::{
+    LogHistory, LogPosition, MAX_RESTARTS, Restart, RestartId, RestartSource,
+};
+use crate::query::QueryKey;
+
+const NOW_S: u64 = 1_800_000_000;
+const DAY_S: u64 = 86_400;
+
+fn get_address(aggregator: u8) -> AggregatorAddress {
+    AggregatorAddress {
+        committee: 0,
+        aggregator,
+    }
+}
+
+fn create_position(recovery_epoch: u32, vote_count: u64) -> LogPosition {
+    LogPosition {
+        recovery_epoch,
+        watermark_ms: 1,
+        vote_count,
+    }
+}
+
+/// A gateway, and the history of a committee of three.
+#[derive(Default)]
+struct Scenario {
+    check: LogCheck,
+    history: LogHistory,
+    last_run_id: u32,
+    now: Micros,
+}
+
+impl Scenario {
+    /// The gateway has seen 10 votes of each founding run.
+    fn start() -> Self {
+        let mut scenario = Self::default();
+        scenario.add_restart(1, [None; 3], true);
+        (0..3).for_each(|aggregator| drop(scenario.start_run(aggregator, 1)));
+        assert!(!scenario.run_clock(NOW_S, 1));
+        scenario
+    }
+
+    fn add_restart(&mut self, epoch: u32, disks: [Option<(u32, u64)>; 3], is_complete: bool) {
+        self.last_run_id += 1;
+        let run_id = self.last_run_id;
+        let sources = (0..).zip(disks).map(|(aggregator, disk)| RestartSource {
+            aggregator,
+            run_id,
+            position: disk.map(|(epoch, vote_count)| create_position(epoch, vote_count)),
+        });
+        self.history.insert_restart(&Restart {
+            id: RestartId { epoch, run_id },
+            sources: sources.collect(),
+            is_complete,
+        });
+    }
+
+    /// Sends the status of a new run with 10 votes, and returns it.
+    fn start_run(&mut self, aggregator: u8, epoch: u32) -> LogStatus {
+        self.last_run_id += 1;
+        let status = LogStatus {
+            synced: RunPosition {
+                run_id: self.last_run_id,
+                position: create_position(epoch, 10),
+            },
+            run_age: 0,
+            history: Some(self.history.clone().into()),
+        };
+        self.check.check_status(get_address(aggregator), &status, 3);
+        status
+    }
+
+    /// Reads the clock once a second from `start_s` on, and returns whether that dates a loss.
+    fn run_clock(&mut self, start_s: u64, duration_s: u64) -> bool {
+        let mut has_loss = false;
+        for unix_s in start_s..start_s + duration_s {
+            self.now += SECOND;
+            has_loss |= !self.check.observe_clock(unix_s * 1000, self.now).is_empty();
+        }
+        has_loss
+    }
+
+    fn empty_all_disks(&mut self) {
+        self.history = LogHistory::default();
+        self.add_restart(1, [None; 3], true);
+        (0..3).for_each(|aggregator| drop(self.start_run(aggregator, 1)));
+    }
+
+    fn restart_gateway(&mut self) {
+        self.check = LogCheck::from_record(self.check.create_record(self.now));
+        self.now = 0;
+    }
+
+    fn check_id(&self, unix_s: u64) -> Result<(), Rejection> {
+        (self.check).check_query_id(0, QueryKey::create_first_in_bucket(unix_s).query_id)
+    }
+}
+
+#[test]
+fn restart_is_a_loss_exactly_if_most_disks_are_behind() {
+    let [current, newer, old] = [Some((1, 10)), Some((2, 0)), Some((1, 9))];
+    for (disks, has_loss) in [
+        ([current; 3], false),
+        ([current, newer, None], false),
+        ([old, newer, newer], false),
+        ([old, old, current], true),
+        ([None, old, newer], true),
+        ([None; 3], true),
+    ] {
+        let mut scenario = Scenario::start();
+        scenario.restart_gateway();
+        scenario.add_restart(3, disks, true);
+        // A later power failure on the resulting disks conceals nothing.
+        scenario.add_restart(4, [Some((3, 0)); 3], true);
+        scenario.start_run(0, 4);
+        assert_eq!(scenario.run_clock(NOW_S + 1, 1), has_loss, "{disks:?}");
+        assert_eq!(scenario.check_id(NOW_S).is_err(), has_loss, "{disks:?}");
+    }
+}
+
+#[test]
+fn abandoned_restart_that_appears_late_is_no_loss() {
+    let mut scenario = Scenario::start();
+    (0..3).for_each(|aggregator| drop(scenario.start_run(aggregator, 3)));
+    scenario.add_restart(2, [Some((1, 10)); 3], false);
+    scenario.start_run(0, 4);
+    assert!(!scenario.run_clock(NOW_S + 1, 1));
+}
+
+#[test]
+fn concurrent_restarts_of_one_disaster_are_one_loss() {
+    let mut scenario = Scenario::start();
+    scenario.add_restart(2, [None; 3], false);
+    scenario.add_restart(3, [None; 3], true);
+    scenario.start_run(0, 3);
+    assert!(scenario.run_clock(NOW_S + 1, 100));
+    let mut restart = scenario.history.list_restarts()[1].clone();
+    restart.is_complete = true;
+    scenario.history.insert_restart(&restart);
+    scenario.add_restart(4, [None; 3], true);
+    scenario.start_run(1, 4);
+    assert!(!scenario.run_clock(NOW_S + 101, 1));
+}
+
+#[test]
+fn return_of_the_original_disks_after_empty_ones_is_another_loss() {
+    let mut scenario = Scenario::start();
+    let original = scenario.history.clone();
+    scenario.empty_all_disks();
+    assert!(scenario.run_clock(NOW_S + 1, 100));
+    scenario.history = original;
+    scenario.add_restart(6, [Some((5, 10)); 3], true);
+    scenario.start_run(0, 6);
+    assert!(scenario.run_clock(NOW_S + 101, 1));
+}
+
+#[test]
+fn new_gateway_accepts_a_run_that_is_older_than_a_full_history() {
+    let mut scenario = Scenario::start();
+    let old_run = scenario.start_run(1, 2);
+    for epoch in 3..3 + MAX_RESTARTS as u32 {
+        scenario.add_restart(epoch, [Some((epoch - 1, 10)); 3], true);
+    }
+    scenario.check = LogCheck::default();
+    scenario.start_run(0, 100);
+    assert!(scenario.check.check_status(get_address(1), &old_run, 3));
+    assert!(!scenario.run_clock(NOW_S, 1));
+}
+
+#[test]
+fn shares_of_a_replaced_process_never_count_again() {
+    let mut scenario = Scenario::start();
+    let replaced = scenario.start_run(0, 5);
+    let mut unseen = replaced.clone();
+    unseen.synced = RunPosition {
+        run_id: 99,
+        position: create_position(4, 20),
+    };
+    assert!(!scenario.check.check_status(get_address(0), &unseen, 3));
+    // The replacement's epoch is lower.
+    scenario.empty_all_disks();
+    scenario.restart_gateway();
+    assert!(!scenario.check.check_status(get_address(0), &replaced, 3));
+    assert!(
+        !scenario
+            .check
+            .observe_position(get_address(0), replaced.synced)
+    );
+}
+
+#[test]
+fn loss_refuses_provisionally_until_new_ids_are_served() {
+    let mut scenario = Scenario::start();
+    scenario.empty_all_disks();
+    assert_eq!(scenario.check_id(NOW_S + 70), Err(Rejection::Unavailable));
+    scenario.run_clock(NOW_S + 1, 60);
+    assert_eq!(scenario.check_id(NOW_S), Err(Rejection::Unavailable));
+    scenario.run_clock(NOW_S + 61, 2);
+    for unix_s in [NOW_S - DAY_S, NOW_S, NOW_S + 61] {
+        assert_eq!(scenario.check_id(unix_s), Err(Rejection::Expired));
+    }
+    assert_eq!(scenario.check_id(NOW_S + 62), Ok(()));
+    assert_eq!(scenario.check.find_refusal_end_ms(), None);
+}
+
+#[test]
+fn gateway_that_was_down_during_a_loss_expires_the_ids_of_its_downtime_until_then() {
+    let mut scenario = Scenario::start();
+    let record = scenario.check.create_record(scenario.now);
+    scenario.empty_all_disks();
+    let mut status = scenario.start_run(0, 2);
+    (scenario.check, scenario.now, status.run_age) =
+        (LogCheck::from_record(record), 0, 1000 * SECOND);
+    scenario.check.check_status(get_address(0), &status, 3);
+    assert!(scenario.run_clock(NOW_S + 3000, 1));
+    assert_eq!(scenario.check_id(NOW_S + 2060), Err(Rejection::Expired));
+    assert_eq!(scenario.check_id(NOW_S + 2062), Ok(()));
+}
+
+#[test]
+fn clock_that_was_ahead_expires_the_ids_of_that_time_and_none_before_it() {
+    let mut scenario = Scenario::start();
+    scenario.run_clock(NOW_S + DAY_S, 10);
+    scenario.run_clock(NOW_S + 11, 10);
+    scenario.restart_gateway();
+    scenario.empty_all_disks();
+    scenario.run_clock(NOW_S + 21, 70);
+    assert_eq!(
+        scenario.check_id(NOW_S + DAY_S + 69),
+        Err(Rejection::Expired)
+    );
+    for unix_s in [NOW_S + 90, NOW_S + DAY_S - 70, NOW_S + DAY_S + 80] {
+        assert_eq!(scenario.check_id(unix_s), Ok(()));
+    }
+}
+
+#[test]
+fn added_committee_inherits_the_lost_ids_of_older_ones() {
+    let mut scenario = Scenario::start();
+    scenario.empty_all_disks();
+    scenario.run_clock(NOW_S + 1, 70);
+    let status = scenario.start_run(0, 2);
+    let added = AggregatorAddress {
+        committee: 1,
+        aggregator: 0,
+    };
+    assert!(scenario.check.check_status(added, &status, 3));
+    let query_id = QueryKey::create_first_in_bucket(NOW_S).query_id;
+    assert_eq!(
+        scenario.check.check_query_id(1, query_id),
+        Err(Rejection::Expired)
+    );
+}
