@@ -60,6 +60,9 @@ pub struct Injection {
     /// Extra time of each sync of the decision log; no effect on a member node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sync_delay_ms: Option<u32>,
+    /// Makes the links behave as in a process that is resumed from a memory snapshot. It cannot be removed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memory_rollback: Option<bool>,
 }
 
 /// One line of `GET /v1/decisions`: a proposal that the aggregator voted for or copied.

@@ -7,7 +7,7 @@ mod marker;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::marker::{Marker, read_boot_id};
+pub use crate::marker::{Marker, delete_open_markers, read_boot_id};
 
 /// What a node knows of its disk without an operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

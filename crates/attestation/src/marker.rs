@@ -1,10 +1,12 @@
 //! A small file that follows every sync of one directory, and is valid until the next reboot.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt as _;
 use std::os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
 use serde::de::DeserializeOwned;
@@ -18,6 +20,23 @@ const BINDING_FILE_NAME: &str = "attestation-1";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// Every write has this length. It is within one page, so a killed process leaves no partial write.
 const FILE_BYTES: usize = 512;
+
+/// Every marker that this process has opened.
+static MARKER_PATHS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+fn lock_marker_paths() -> MutexGuard<'static, BTreeSet<PathBuf>> {
+    MARKER_PATHS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Deletes every marker of this process, which must then exit. A memory snapshot restores markers together with their disks.
+pub fn delete_open_markers() -> io::Result<()> {
+    let paths = lock_marker_paths();
+    let results = paths
+        .iter()
+        .map(|path| fs::remove_file(path).map_err(|error| add_path(&error, path)));
+    // An error must not spare the other markers.
+    Vec::from_iter(results).into_iter().collect()
+}
 
 /// What must be unchanged for a disk to be intact. A copy of a directory has another identity.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -67,6 +86,7 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
             let file = marker
                 .load_file(&path)
                 .map_err(|error| add_path(&error, &path))?;
+            lock_marker_paths().insert(path.clone());
             marker.file = Some((file, path));
         }
         let binding_path = directory.join(BINDING_FILE_NAME);

@@ -236,6 +236,9 @@ impl Network {
             .set_partition_members(members.map(|ids| ids.iter().copied().map(MemberId).collect()));
         faults.set_partition(injection.partition_inbound, injection.partition_outbound);
         faults.set_extra_delay(Duration::from_millis(injection.link_delay_ms.into()));
+        if injection.memory_rollback == Some(true) {
+            faults.roll_back_memory();
+        }
         Ok(())
     }
 }

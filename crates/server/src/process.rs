@@ -1,5 +1,6 @@
 //! Starting and stopping a node's process.
 
+use std::io::Write as _;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ pub(crate) static INITIAL_NICENESS: LazyLock<i32> =
 /// once per wake interval while busy.
 pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
     LazyLock::force(&INITIAL_NICENESS);
+    nilhaven_transport::set_rollback_handler(exit_after_rollback);
     crate::scheduling::request_low_latency();
     crate::huge_pages::request_huge_code_pages();
     nilhaven_http::install_metrics_recorder();
@@ -37,6 +39,21 @@ pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
     builder.on_thread_start(request_query_priority);
     let runtime = builder.worker_threads(worker_threads).enable_all().build();
     runtime.context("cannot start the runtime")
+}
+
+/// Ends a process that has forgotten votes or reports. Its next start recovers as from any old disk.
+fn exit_after_rollback(peer: nilhaven_manifest::NodeId) {
+    let advice = match nilhaven_attestation::delete_open_markers() {
+        Ok(()) => "start it again".to_owned(),
+        Err(error) => format!("empty its runtime directory, and start it again ({error})"),
+    };
+    // The log's thread would not write in time, and an unread standard error must not keep the process running.
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        sender.send(writeln!(std::io::stderr(), "error: this node was resumed from a memory snapshot, and has forgotten what it sent to {peer}; {advice}"))
+    });
+    let _ = receiver.recv_timeout(Duration::from_secs(1));
+    std::process::exit(1);
 }
 
 /// Lets the calling thread, and those that it starts later, run ahead of the store, publishing and other processes.

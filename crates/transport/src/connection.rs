@@ -16,10 +16,11 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
 use crate::capture::Direction;
+use crate::cookies::COOKIE_INTERVAL;
 use crate::endpoint::{Event, Shared};
 use crate::error::ConnectionError;
 use crate::frame_queue::FrameQueue;
-use crate::framing::{FrameDecoder, encode_frame};
+use crate::framing::{FrameDecoder, encode_frame, prepend_cookie};
 use crate::link::{Link, MAX_QUEUED_BYTES};
 use crate::socket::BURST_BYTES;
 use crate::wake_timer::{Tick, WakeTimer};
@@ -59,6 +60,9 @@ pub(crate) struct Connection {
     /// The latest wakes that were scheduled for `delayed_inbound` and for the link's queue.
     scheduled_ticks: [Tick; 2],
     has_read_eof: bool,
+    /// Whether data has arrived since the last cookie was sent.
+    has_received: bool,
+    next_cookie_at: Instant,
     end_sender: oneshot::Sender<(ConnectionError, TcpStream)>,
 }
 
@@ -81,6 +85,8 @@ impl Connection {
             delayed_inbound: FrameQueue::default(),
             scheduled_ticks: [0; 2],
             has_read_eof: false,
+            has_received: true,
+            next_cookie_at: Instant::now(),
             end_sender,
         }
     }
@@ -172,6 +178,7 @@ impl Connection {
         handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
     ) -> Result<(), ConnectionError> {
         let mut remaining_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+        self.has_received |= remaining_bytes > 0;
         let (mut reader, link) = (self.tls.reader(), &*self.link);
         while remaining_bytes > 0 {
             let chunk = reader.fill_buf()?;
@@ -187,6 +194,9 @@ impl Connection {
             })?;
             reader.consume(chunk_bytes);
             remaining_bytes -= chunk_bytes;
+        }
+        if let Some(cookie) = self.decoder.cookie.take() {
+            shared.cookies.store_received(link.peer, cookie);
         }
         Ok(())
     }
@@ -261,6 +271,16 @@ impl Connection {
     /// Encrypts and empties the write buffer, and returns the result of [`Self::flush_records`].
     fn write_plaintext(&mut self, workspace: &mut Workspace) -> Result<bool, ConnectionError> {
         let buffer = &mut workspace.write_buffer;
+        if self.has_received
+            && let now = Instant::now()
+            && now >= self.next_cookie_at
+        {
+            (self.has_received, self.next_cookie_at) = (false, now + COOKIE_INTERVAL);
+            prepend_cookie(
+                workspace.shared.cookies.create_cookie(self.link.peer),
+                buffer,
+            );
+        }
         let result = self.tls.writer().write_all(buffer);
         buffer.clear();
         buffer.shrink_to(4 * CHUNK_BYTES);

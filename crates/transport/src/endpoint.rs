@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
 use crate::capture::Direction;
+use crate::cookies::CookieJar;
 use crate::counters::Counters;
 use crate::error::{ConnectionError, StartError, TrustError};
 use crate::establish::{accept_connections, bind_listener, dial_repeatedly};
@@ -123,6 +124,7 @@ pub(crate) struct Shared {
     pub(crate) links: RwLock<HashMap<NodeId, Arc<Link>>>,
     pub(crate) is_shut_down: AtomicBool,
     pub(crate) faults: Option<Faults>,
+    pub(crate) cookies: CookieJar,
     pub(crate) clock: TickClock,
     idle_timeout: watch::Sender<Duration>,
     /// Dropping a sender cancels the task that dials that target.
@@ -184,6 +186,7 @@ impl Endpoint {
             links: RwLock::default(),
             is_shut_down: AtomicBool::new(false),
             faults: config.faults,
+            cookies: CookieJar::new(),
             clock,
             idle_timeout: watch::Sender::new(DEFAULT_IDLE_TIMEOUT),
             dialers: Mutex::default(),
@@ -292,13 +295,7 @@ impl Endpoint {
 
     /// Stops listening and dialing, and closes all connections.
     pub fn shutdown(&self) {
-        self.0.is_shut_down.store(true, Relaxed);
-        self.0.dialers.lock().clear();
-        self.0.background_tasks.lock().abort_all();
-        for link in self.0.links.read().values() {
-            link.close(ConnectionError::ClosedLocally);
-        }
-        self.0.wake_list.wake_peer(self.0.local);
+        self.0.shutdown();
     }
 
     /// Returns the bound address, or `None` if the endpoint does not listen.
@@ -335,6 +332,16 @@ impl Endpoint {
 }
 
 impl Shared {
+    pub(crate) fn shutdown(&self) {
+        self.is_shut_down.store(true, Relaxed);
+        self.dialers.lock().clear();
+        self.background_tasks.lock().abort_all();
+        for link in self.links.read().values() {
+            link.close(ConnectionError::ClosedLocally);
+        }
+        self.wake_list.wake_peer(self.local);
+    }
+
     pub(crate) fn get_counters(&self, peer: NodeId) -> &Counters {
         if Organization::from(peer) == Organization::from(self.local) {
             &self.internal_counters
@@ -417,14 +424,19 @@ impl Shared {
         }
     }
 
-    /// Resumes the connections when a partition changes.
+    /// Resumes the connections when a partition changes, and applies an injected rollback.
     async fn apply_faults(self: Arc<Self>) {
         let Some(faults) = &self.faults else {
             return;
         };
 
-        let mut changes = faults.subscribe_to_partitions();
+        let (mut changes, mut was_rolled_back) = (faults.subscribe_to_partitions(), false);
         loop {
+            if faults.is_memory_rolled_back() && !std::mem::replace(&mut was_rolled_back, true) {
+                (self.links.read().values())
+                    .for_each(|link| link.close(ConnectionError::ClosedLocally));
+                self.cookies.forget_sent();
+            }
             self.links
                 .read()
                 .values()

@@ -96,6 +96,8 @@ pub(crate) enum ConnectionError {
     Idle,
     #[error("replaced by a newer connection from the same peer")]
     Replaced,
+    #[error("this process was resumed from a memory snapshot")]
+    RolledBack,
     #[error("closed locally")]
     ClosedLocally,
 }
@@ -110,6 +112,7 @@ impl ConnectionError {
                 | Self::WrongProtocol(_)
                 | Self::WrongFramingVersion(_)
                 | Self::OversizedFrame(_)
+                | Self::RolledBack
         )
     }
 }

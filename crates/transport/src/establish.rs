@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustls::AlertDescription;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{Accepted, Acceptor};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -19,9 +19,10 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::certificates::format_node_name;
 use crate::connection::Connection;
+use crate::cookies::report_rollback;
 use crate::endpoint::Shared;
 use crate::error::{ConnectionError, TrustError};
-use crate::framing::FRAMING_VERSION;
+use crate::framing::{Cookie, FRAMING_VERSION};
 use crate::link::Link;
 use crate::socket::create_socket;
 use crate::trust::read_node_id;
@@ -181,14 +182,32 @@ async fn accept_session(
     let peer = read_node_id(get_peer_certificate(stream.get_ref().1)?)?;
     shared.wait_until_healed(Some(peer)).await;
     check_protocol(shared, stream.get_ref().1)?;
-    stream.write_u8(FRAMING_VERSION).await?;
+    let preamble = [&[FRAMING_VERSION][..], &shared.cookies.get_received(peer)].concat();
+    stream.write_all(&preamble).await?;
     stream.flush().await?;
+    check_returned_cookie(shared, peer, &mut stream).await?;
     let (socket, tls) = stream.into_inner();
     Ok(Session {
         sequence,
         socket,
         tls: tls.into(),
     })
+}
+
+/// Reads the cookie that `peer` returns, and ends the endpoint if it is from a forgotten part of this process.
+async fn check_returned_cookie(
+    shared: &Shared,
+    peer: NodeId,
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<(), ConnectionError> {
+    let mut cookie = Cookie::default();
+    stream.read_exact(&mut cookie).await?;
+    if shared.cookies.proves_rollback(peer, &cookie) {
+        shared.shutdown();
+        report_rollback(peer);
+        return Err(ConnectionError::RolledBack);
+    }
+    Ok(())
 }
 
 /// Keeps a connection to `peer` until the sender of `cancellation` is dropped.
@@ -261,10 +280,13 @@ async fn dial_session(
     complete_handshake(shared, async {
         let mut stream = shared.connector.connect(name, socket).await?;
         check_protocol(shared, stream.get_ref().1)?;
+        stream.write_all(&shared.cookies.get_received(peer)).await?;
+        stream.flush().await?;
         let version = stream.read_u8().await?;
         if version != FRAMING_VERSION {
             return Err(ConnectionError::WrongFramingVersion(version));
         }
+        check_returned_cookie(shared, peer, &mut stream).await?;
         let (socket, tls) = stream.into_inner();
         Ok(Session {
             sequence,

@@ -73,6 +73,7 @@ struct FaultState {
     inbound_partitioned: AtomicBool,
     outbound_partitioned: AtomicBool,
     extra_delay_us: AtomicU64,
+    is_memory_rolled_back: AtomicBool,
     /// The members to which the partition is limited. Every change of the partition notifies it.
     partition_members: watch::Sender<Option<Vec<MemberId>>>,
     capture: OnceLock<CaptureFile>,
@@ -87,6 +88,7 @@ impl Faults {
             inbound_partitioned: AtomicBool::new(false),
             outbound_partitioned: AtomicBool::new(false),
             extra_delay_us: AtomicU64::new(0),
+            is_memory_rolled_back: AtomicBool::new(false),
             partition_members: watch::Sender::new(None),
             capture: OnceLock::new(),
         }))
@@ -111,6 +113,17 @@ impl Faults {
     pub fn set_extra_delay(&self, delay: Duration) {
         let delay_us = u64::try_from(delay.as_micros()).unwrap_or(u64::MAX);
         self.0.extra_delay_us.store(delay_us, Relaxed);
+    }
+
+    /// Makes the node's endpoints lose their connections and forget the cookies that they have sent, as the
+    /// resumption of a memory snapshot does.
+    pub fn roll_back_memory(&self) {
+        self.0.is_memory_rolled_back.store(true, Relaxed);
+        self.0.partition_members.send_modify(|_| {});
+    }
+
+    pub(crate) fn is_memory_rolled_back(&self) -> bool {
+        self.0.is_memory_rolled_back.load(Relaxed)
     }
 
     /// Appends every later frame to the file at `path`; see [`crate::capture::read_capture`].

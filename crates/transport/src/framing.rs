@@ -1,14 +1,22 @@
-//! The byte stream inside TLS: the accepting side sends [`FRAMING_VERSION`], then both sides send
-//! frames, each a 4-byte big-endian length followed by the payload.
+//! The byte stream inside TLS. The accepting side sends [`FRAMING_VERSION`], and each side returns the last
+//! [`Cookie`] that it has from the other. Both then send frames, each a 4-byte big-endian length followed by the
+//! payload. The length of a new cookie has its highest bit set.
 
 use std::borrow::Cow;
 
 /// The version of this framing. Receiving it also tells the dialer that its certificate was accepted.
-pub const FRAMING_VERSION: u8 = 1;
+pub const FRAMING_VERSION: u8 = 2;
 
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
+/// The length of a [`Cookie`].
+pub const COOKIE_BYTES: usize = 32;
+
+/// Shows how far its sender's process had got. Only that process can read it.
+pub type Cookie = [u8; COOKIE_BYTES];
+
+const COOKIE_HEADER: [u8; HEADER_BYTES] = [0x80, 0, 0, COOKIE_BYTES as u8];
 const HEADER_BYTES: usize = size_of::<u32>();
 /// The most that is allocated on the strength of a header. Beyond it, memory grows only with bytes received.
 const MAX_INITIAL_CAPACITY: usize = 64 << 10;
@@ -25,6 +33,11 @@ pub fn encode_frame(payload: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(payload);
 }
 
+/// Inserts `cookie` before the frames in `output`, so that whoever gets one of them has the cookie too.
+pub fn prepend_cookie(cookie: Cookie, output: &mut Vec<u8>) {
+    output.splice(..0, COOKIE_HEADER.into_iter().chain(cookie));
+}
+
 /// Splits a byte stream into frames. It copies only those that span several chunks.
 #[derive(Debug, Default)]
 pub struct FrameDecoder {
@@ -33,6 +46,8 @@ pub struct FrameDecoder {
     header_length: usize,
     /// The received part of that frame's payload.
     payload: Vec<u8>,
+    /// The last cookie in the stream, until it is taken.
+    pub cookie: Option<Cookie>,
 }
 
 impl FrameDecoder {
@@ -50,20 +65,30 @@ impl FrameDecoder {
                 self.header[self.header_length] = byte;
                 self.header_length += 1;
             }
-            let payload_bytes = u32::from_be_bytes(self.header) as usize;
+            let is_cookie = self.header == COOKIE_HEADER;
+            let payload_bytes = if is_cookie {
+                COOKIE_BYTES
+            } else {
+                u32::from_be_bytes(self.header) as usize
+            };
             if payload_bytes > MAX_FRAME_BYTES {
                 return Err(OversizedFrame(payload_bytes));
             }
             let part;
             (part, chunk) = chunk.split_at(chunk.len().min(payload_bytes - self.payload.len()));
-            if part.len() == payload_bytes {
-                deliver(Cow::Borrowed(part));
+            let payload = if part.len() == payload_bytes {
+                Cow::Borrowed(part)
             } else {
                 self.append_payload(part, payload_bytes);
                 if self.payload.len() < payload_bytes {
                     return Ok(());
                 }
-                deliver(Cow::Owned(std::mem::take(&mut self.payload)));
+                Cow::Owned(std::mem::take(&mut self.payload))
+            };
+            if is_cookie {
+                self.cookie = payload.first_chunk().copied();
+            } else {
+                deliver(payload);
             }
             self.header_length = 0;
         }

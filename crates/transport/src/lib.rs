@@ -7,6 +7,7 @@
 pub mod capture;
 pub mod certificates;
 mod connection;
+mod cookies;
 mod counters;
 mod endpoint;
 mod error;
@@ -23,6 +24,7 @@ mod tls;
 mod trust;
 mod wake_timer;
 
+pub use cookies::set_rollback_handler;
 pub use endpoint::{ByteCounts, DEFAULT_IDLE_TIMEOUT, Endpoint, EndpointConfig, Event, Handler};
 pub use error::{StartError, TrustError};
 pub use faults::{Faults, LinkDelays};

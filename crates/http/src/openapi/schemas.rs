@@ -441,6 +441,7 @@ fn build_admin_schemas() -> Value {
                 "link_delay_ms": allow_null(delay.clone()),
                 "scoring_delay_ms": allow_null(delay.clone()),
                 "sync_delay_ms": allow_null(delay.clone()),
+                "memory_rollback": allow_null(flag.clone()),
             },
         },
         "DecisionRecord": describe_object(decision, &[]),

@@ -255,3 +255,31 @@ fn restored_store_disks_are_not_attested() {
     cluster.restart_nodes(&["m02-2"]);
     assert_report_is_served(&cluster, "m02-0");
 }
+
+#[test]
+fn resumed_memory_snapshot_exits_without_its_markers_and_then_recovers() {
+    let cluster = start_cluster(3);
+    cluster.save_report("m01-0", "case-1", &["mule"]);
+    for name in ["a0", "m01-0"] {
+        let count_markers = || {
+            let paths = list_files(&get_path(&cluster, name, "run"));
+            paths
+                .iter()
+                .filter(|path| path.to_string_lossy().contains("/marker-"))
+                .count()
+        };
+        assert!(count_markers() > 0);
+        // The node may exit before it responds.
+        let _ = cluster.try_send(name, "PUT", "/v1/injection", r#"{"memory_rollback": true}"#);
+        cluster.wait_for_log(name, "was resumed from a memory snapshot");
+        let exit = wait_until("the node to exit", || {
+            cluster.processes.reap_exited_nodes().pop().ok_or("it runs")
+        });
+        assert_eq!(
+            (exit.0.as_str(), exit.1.code(), count_markers()),
+            (name, Some(1), 0)
+        );
+        cluster.restart_nodes(&[name]);
+        cluster.wait_for_flags("m00-0", "mule", 6, 1);
+    }
+}

@@ -143,36 +143,6 @@ impl Attestor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::harness::copy_directory;
+
     use crate::raft_types::create_log_id;
-
-    /// The snapshot has the marker and the boot ID too.
-    #[test]
-    #[should_panic(expected = "an old disk is attested")]
-    fn known_issue_disk_from_a_memory_snapshot_is_not_attested() {
-        let [runtime, data, snapshot] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let raft_id = RaftId::new(1, 0);
-        let start_node = || {
-            let attestor = Attestor::open(Some(runtime.path()), data.path()).unwrap();
-            attestor
-                .verify_log(None, Some(create_log_id(1, raft_id, 5)))
-                .unwrap();
-            attestor
-        };
-        let attestor = start_node();
-        attestor.record_admission(raft_id).unwrap();
-        copy_directory(runtime.path(), &snapshot.path().join("runtime"));
-        copy_directory(data.path(), &snapshot.path().join("data"));
-        attestor
-            .record_last_log_id(Some(create_log_id(1, raft_id, 6)))
-            .unwrap();
-        drop(attestor);
-
-        copy_directory(&snapshot.path().join("runtime"), runtime.path());
-        copy_directory(&snapshot.path().join("data"), data.path());
-        assert!(
-            start_node().get_attestation().is_none(),
-            "an old disk is attested"
-        );
-    }
 }

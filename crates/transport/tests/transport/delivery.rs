@@ -43,10 +43,10 @@ async fn frames_queued_together_share_one_tls_record() {
     for _ in 0..10 {
         server.expect_text(MEMBER, "ping").await;
     }
-    let record_overhead_bytes = 22;
+    let (record_overhead_bytes, first_cookie_bytes) = (22, 36);
     assert_eq!(
         client.endpoint.get_byte_counts().external_sent,
-        10 * 8 + record_overhead_bytes
+        10 * 8 + record_overhead_bytes + first_cookie_bytes
     );
 }
 

@@ -181,3 +181,29 @@ async fn capture_records_decrypted_frames_of_both_directions() {
         ]
     );
 }
+
+#[tokio::test]
+async fn rolled_back_endpoint_never_connects_again_whichever_side_dials() {
+    for is_dialer in [false, true] {
+        let (authorities, logs) = (Authorities::generate(), crate::support::LogCapture::start());
+        let faults = Faults::new(MEMBER, LinkDelays::default());
+        let mut config = authorities.build_config(MEMBER);
+        config.faults = Some(faults.clone());
+        let (mut node, mut peer) = (
+            TestNode::start(config),
+            TestNode::start(authorities.build_config(AGGREGATOR)),
+        );
+        if is_dialer {
+            node.connect(&mut peer).await;
+        } else {
+            peer.connect(&mut node).await;
+        }
+        node.send_text(AGGREGATOR, "vote");
+        peer.expect_text(MEMBER, "vote").await;
+
+        faults.roll_back_memory();
+        node.expect_event(Event::Disconnected(AGGREGATOR)).await;
+        logs.wait_for_text("resumed from a memory snapshot").await;
+        node.expect_shutdown().await;
+    }
+}

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_transport::capture::read_capture;
-use nilhaven_transport::framing::{FRAMING_VERSION, FrameDecoder, encode_frame};
+use nilhaven_transport::framing::{
+    COOKIE_BYTES, FRAMING_VERSION, FrameDecoder, encode_frame, prepend_cookie,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -18,15 +20,22 @@ fn decode_stream(stream: &[u8], chunk_bytes: usize) -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn framing_version_1_fixture_decodes_and_encodes() {
-    let fixture = include_bytes!("../fixtures/framing-v1.bin");
+fn framing_version_2_fixture_decodes_and_encodes() {
+    let fixture = include_bytes!("../fixtures/framing-v2.bin");
     let expected = [b"hello".to_vec(), Vec::new(), (0..=255).collect()];
-    assert_eq!(decode_stream(&fixture[1..], usize::MAX), expected);
-    let mut encoded = vec![FRAMING_VERSION];
+    assert_eq!(
+        decode_stream(&fixture[1 + COOKIE_BYTES..], usize::MAX),
+        expected
+    );
+    let mut encoded = Vec::new();
     for payload in expected {
         encode_frame(&payload, &mut encoded);
     }
-    assert_eq!(encoded, fixture);
+    prepend_cookie([7; _], &mut encoded);
+    assert_eq!(
+        [&[FRAMING_VERSION][..], &[0; COOKIE_BYTES], &encoded].concat(),
+        fixture
+    );
 }
 
 #[test]
@@ -59,6 +68,7 @@ proptest! {
     ) {
         let mut stream = Vec::new();
         payloads.iter().for_each(|payload| encode_frame(payload, &mut stream));
+        prepend_cookie([7; _], &mut stream);
         prop_assert_eq!(decode_stream(&stream, chunk_bytes), payloads);
     }
 }

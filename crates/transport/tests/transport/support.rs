@@ -123,6 +123,10 @@ impl TestNode {
         assert_eq!(event, Ok(Some(expected)));
     }
 
+    pub async fn expect_shutdown(&mut self) {
+        assert_eq!(timeout(TIMEOUT, self.events.recv()).await, Ok(None));
+    }
+
     pub async fn expect_no_event(&mut self) {
         let event = timeout(Duration::from_millis(400), self.events.recv()).await;
         assert!(event.is_err(), "unexpected event: {event:?}");
