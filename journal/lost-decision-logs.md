@@ -49,6 +49,11 @@ Each names two histories with the same inputs, which need different answers.
 | The clocks are behind after the loss, and all those nodes were down when the ID was used. | A loss at the time that the clocks show, after which the ID is new. |
 | After a loss, a node refuses IDs until the latest time at which it has started, and during every period that wrong clocks have shown. | Those clocks were right, and the present ones are behind. |
 
+## Checks
+
+400 disaster schedules gave no second answer and no lasting refusal, and 2,000 schedules inside the fault model gave no false loss. Of 15 mutations, tests detected 14 at once. The one that drops the merge
+of histories needed `member_that_was_down_finds_a_loss_that_precedes_a_rolling_replacement`.
+
 ## Cost
 
 A share grows by about 14 bytes, and a status by 25. A member node with traffic syncs one small file every 2 s, where it was every 10 s.

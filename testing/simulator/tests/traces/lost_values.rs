@@ -104,6 +104,21 @@ fn earlier_ids_expire_after_every_node_restarts_and_the_aggregators_disks_are_em
 }
 
 #[test]
+fn member_that_was_down_finds_a_loss_that_precedes_a_rolling_replacement() {
+    let mut cluster = start_system(1);
+    drop_loss_reports(&mut cluster);
+    let request = decide_request(&mut cluster, QUERIER);
+    kill_member(&mut cluster, QUERIER);
+    restart_together(&mut cluster, &A[..3], Replaced);
+    for &node in &A[..3] {
+        cluster.run_for(2 * SECOND);
+        cluster.restart_node(node, Replaced);
+    }
+    restart_querier(&mut cluster, ProcessKilled);
+    assert_request_expires(&mut cluster, request);
+}
+
+#[test]
 fn power_failure_of_every_node_keeps_the_answers_and_refuses_no_new_query() {
     let mut cluster = start_system(1);
     let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
