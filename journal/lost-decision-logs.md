@@ -38,6 +38,16 @@ They have three causes. The evidence was a sample of values. It had to reach the
 | only the member's own evidence | the member loses its disks too, which witnesses had survived | aggregators relay what two members report |
 | date the loss by `now - run_age` | a process that has just started has no such monotonic time | subtract the age from the clock's reading |
 
+## Attacks
+
+The independent reviewer of the design, a model, found no second answer, and confirmed the limits below. It found three outages that outlive their cause.
+
+| attack | result |
+|---|---|
+| An aggregator once reports a huge position. Gateways save it, and never admit its replacement. | Fixed: a run under a later roster is always admitted. |
+| A second process of a node starts by mistake and is stopped. Gateways have retired the first, which notices only at a query's prepare. | Fixed: a ping that names another run makes the acceptor check its epoch, and so recover again. Meanwhile gateways show it as not voting. |
+| One aggregator forges a restart, which expires all earlier IDs. | Open, and in the threat model. A true restart from attested sources can be in only one running acceptor's history, so a majority cannot be required. That aggregator can already stop its committee. |
+
 ## Limits
 
 Each names two histories with the same inputs, which need different answers.

@@ -123,7 +123,7 @@ mod tests {
                     "runs": {"1": {
                         "id": 7,
                         "position": {"recovery_epoch": 1, "watermark_ms": 2, "vote_count": 3},
-                        "is_rolled_back": false,
+                        "is_rolled_back": false, "roster": 1,
                     }},
                     "retired_run_ids": [6],
                     "findings": [{

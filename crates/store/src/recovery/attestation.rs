@@ -139,10 +139,3 @@ impl Attestor {
         Ok(())
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    use crate::raft_types::create_log_id;
-}

@@ -248,6 +248,23 @@ impl Cluster {
         self.get_machine(node).disk.restore_snapshot();
     }
 
+    /// Has a process on an empty machine take the links of the idle `node` for `duration`. The first process then continues.
+    pub fn run_second_process(&mut self, node: NodeId, duration: Micros) {
+        self.close_links(node);
+        let machine = self.get_machine(node);
+        let mut first = std::mem::take(machine);
+        (machine.manifest_version, machine.run) = (first.manifest_version, first.run);
+        self.start_node(node);
+        self.run_for(duration);
+        self.kill_node(node);
+        let machine = self.get_machine(node);
+        (first.run, first.wake_at, first.thread) =
+            (machine.run + 1, Micros::MAX, Default::default());
+        *machine = first;
+        self.request_step(node, 0);
+        self.open_links(node);
+    }
+
     /// Crashes `node` and starts it at once.
     pub fn restart_node(&mut self, node: NodeId, fault: DiskFault) {
         self.crash_node(node, fault);

@@ -365,3 +365,14 @@ fn a_value_that_an_acceptor_has_missed_since_its_recovery_is_no_loss() {
     get_sums(run_request(&mut cluster, request));
     assert_eq!(cluster.check_history(), Ok(()));
 }
+
+#[test]
+fn process_that_gateways_have_retired_recovers_again_without_a_query() {
+    let mut cluster = start_system(1);
+    cluster.run_second_process(A[0], 3 * SECOND);
+    cluster.run_for(5 * SECOND);
+    cluster.kill_node(A[1]);
+    cluster.run_for(2 * SECOND);
+    decide_request(&mut cluster, QUERIER);
+    assert_eq!(cluster.check_history(), Ok(()));
+}

@@ -18,6 +18,8 @@ struct Run {
     position: Option<LogPosition>,
     /// Whether its disk was found to be old, so that its successor may have a lower epoch.
     is_rolled_back: bool,
+    /// The roster at its admission. Its organization may have been replaced in a later one, for a false position too.
+    roster: u32,
 }
 
 /// What a restart has shown. Positions are compared at its first sighting, since later ones may postdate it.
@@ -54,6 +56,7 @@ impl Continuity {
             id: 0,
             position: Some(LogPosition::default()),
             is_rolled_back: false,
+            roster: 0,
         };
         Self {
             runs: (0..aggregator_count).map(|index| (index, run)).collect(),
@@ -140,14 +143,17 @@ impl Continuity {
     }
 
     /// Admits a run whose history has been checked, unless it precedes the known run of its node.
-    pub fn admit_run(&mut self, aggregator: u8, current: RunPosition) {
+    pub fn admit_run(&mut self, aggregator: u8, current: RunPosition, roster: u32) {
         let (id, position) = (current.run_id, Some(current.position));
-        let is_newer = |known: &Run| known.is_rolled_back || known.position < position;
+        let is_newer = |known: &Run| {
+            known.is_rolled_back || known.roster < roster || known.position < position
+        };
         if self.runs.get(&aggregator).is_none_or(is_newer) && !self.retired_run_ids.contains(&id) {
             let run = Run {
                 id,
                 position,
                 is_rolled_back: false,
+                roster,
             };
             let retired = self.runs.insert(aggregator, run);
             self.retired_run_ids.extend(retired.map(|run| run.id));

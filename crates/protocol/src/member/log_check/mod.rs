@@ -118,6 +118,7 @@ impl LogCheck {
         acceptor: AggregatorAddress,
         status: &LogStatus,
         aggregator_count: usize,
+        roster: u32,
     ) -> bool {
         let is_admitted = self.observe_position(acceptor, status.synced);
         let Some(history) = status.history.as_ref().filter(|_| !is_admitted) else {
@@ -132,7 +133,8 @@ impl LogCheck {
             let age = log.undated_loss_age.get_or_insert(Micros::MAX);
             *age = status.run_age.min(*age);
         }
-        log.continuity.admit_run(acceptor.aggregator, status.synced);
+        log.continuity
+            .admit_run(acceptor.aggregator, status.synced, roster);
         let is_admitted = self.observe_position(acceptor, status.synced);
         self.change_count += u64::from(is_admitted);
         is_admitted

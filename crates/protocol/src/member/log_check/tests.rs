@@ -67,7 +67,8 @@ impl Scenario {
             run_age: 0,
             history: Some(self.history.clone().into()),
         };
-        self.check.check_status(get_address(aggregator), &status, 3);
+        self.check
+            .check_status(get_address(aggregator), &status, 3, 0);
         status
     }
 
@@ -164,7 +165,7 @@ fn new_gateway_accepts_a_run_that_is_older_than_a_full_history() {
     }
     scenario.check = LogCheck::default();
     scenario.start_run(0, 100);
-    assert!(scenario.check.check_status(get_address(1), &old_run, 3));
+    assert!(scenario.check.check_status(get_address(1), &old_run, 3, 0));
     assert!(!scenario.run_clock(NOW_S, 1));
 }
 
@@ -177,11 +178,11 @@ fn shares_of_a_replaced_process_never_count_again() {
         run_id: 99,
         position: create_position(4, 20),
     };
-    assert!(!scenario.check.check_status(get_address(0), &unseen, 3));
+    assert!(!scenario.check.check_status(get_address(0), &unseen, 3, 0));
     // The replacement's epoch is lower.
     scenario.empty_all_disks();
     scenario.restart_gateway();
-    assert!(!scenario.check.check_status(get_address(0), &replaced, 3));
+    assert!(!scenario.check.check_status(get_address(0), &replaced, 3, 0));
     assert!(
         !scenario
             .check
@@ -212,7 +213,7 @@ fn gateway_that_was_down_during_a_loss_expires_the_ids_of_its_downtime_until_the
     let mut status = scenario.start_run(0, 2);
     (scenario.check, scenario.now, status.run_age) =
         (LogCheck::from_record(record), 0, 1000 * SECOND);
-    scenario.check.check_status(get_address(0), &status, 3);
+    scenario.check.check_status(get_address(0), &status, 3, 0);
     assert!(scenario.run_clock(NOW_S + 3000, 1));
     assert_eq!(scenario.check_id(NOW_S + 2060), Err(Rejection::Expired));
     assert_eq!(scenario.check_id(NOW_S + 2062), Ok(()));
@@ -245,10 +246,25 @@ fn added_committee_inherits_the_lost_ids_of_older_ones() {
         committee: 1,
         aggregator: 0,
     };
-    assert!(scenario.check.check_status(added, &status, 3));
+    assert!(scenario.check.check_status(added, &status, 3, 0));
     let query_id = QueryKey::create_first_in_bucket(NOW_S).query_id;
     assert_eq!(
         scenario.check.check_query_id(1, query_id),
         Err(Rejection::Expired)
     );
+}
+
+#[test]
+fn false_position_ends_with_the_replacement_of_its_aggregator() {
+    let mut scenario = Scenario::start();
+    scenario.start_run(0, u32::MAX);
+    let replacement = scenario.start_run(0, 2);
+    assert!(
+        scenario
+            .check
+            .check_status(get_address(0), &replacement, 3, 1)
+    );
+    scenario.add_restart(3, [Some((2, 10)), Some((1, 10)), None], true);
+    scenario.start_run(0, 3);
+    assert!(!scenario.run_clock(NOW_S + 1, 1));
 }
