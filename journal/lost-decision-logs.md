@@ -36,6 +36,7 @@ They have three causes. The evidence was a sample of values. It had to reach the
 | positions alone | empty disks serve for a while, and the originals return with higher positions | a history must contain the last settled restart |
 | a watermark at the gateway | clocks that were a day ahead for 2 s stop the member for a day | ranges of the times that the clock has passed through |
 | only the member's own evidence | the member loses its disks too, which witnesses had survived | aggregators relay what two members report |
+| any rollback is a loss | the testers' drivers start a cluster, empty every data directory before its first query, and start it again; none became ready | only once the gateway has seen a query or a vote |
 | date the loss by `now - run_age` | a process that has just started has no such monotonic time | subtract the age from the clock's reading |
 
 ## Attacks

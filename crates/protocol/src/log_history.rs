@@ -19,6 +19,13 @@ pub struct LogPosition {
     pub vote_count: u64,
 }
 
+impl LogPosition {
+    /// Returns whether the disk holds a vote, or has expired one. A first recovery writes the watermark 1.
+    pub fn shows_votes(self) -> bool {
+        self.vote_count > 0 || self.watermark_ms > 1
+    }
+}
+
 /// Returns the short name of an acceptor's run, from its random `incarnation`.
 pub fn get_run_id(incarnation: u64) -> u32 {
     incarnation as u32
@@ -88,6 +95,12 @@ impl LogHistory {
     /// Returns whether a received history is within the limits.
     pub fn is_valid(&self) -> bool {
         self.0.len() <= MAX_RESTARTS && self.0.iter().all(Restart::is_valid)
+    }
+
+    /// Returns whether [`LogPosition::shows_votes`] holds for any source.
+    pub fn shows_votes(&self) -> bool {
+        let mut sources = self.0.iter().flat_map(|restart| &restart.sources);
+        sources.any(|source| source.position.is_some_and(LogPosition::shows_votes))
     }
 
     /// Adds `restart`. It replaces the earlier attempts of its recovery, which can no longer complete.

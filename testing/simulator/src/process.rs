@@ -33,8 +33,7 @@ pub(crate) struct MemberProcess {
     requests: BTreeMap<Ticket, (Request, Micros)>,
     /// What the node's file holds.
     pub log_record: LogRecord,
-    /// The node's count of log changes at the last save, and when the next one is due.
-    last_save: (u64, Micros),
+    next_save_at: Micros,
     /// Whether the node has found that a committee may have lost values.
     pub has_found_loss: bool,
 }
@@ -44,7 +43,7 @@ impl MemberProcess {
         node.restore_log_record(log_record.clone());
         Self {
             log_record,
-            last_save: (0, 0),
+            next_save_at: 0,
             has_found_loss: false,
             driver: Driver::new(node, costs),
             unread_requests: Vec::new(),
@@ -95,10 +94,10 @@ impl MemberProcess {
         if !self.queued_requests.is_empty() {
             output.timeout = now;
         }
-        let change_count = self.driver.node.count_log_changes();
-        if change_count != self.last_save.0 || now >= self.last_save.1 {
+        let is_urgent = |event| matches!(event, &MemberEvent::LogRecordChanged);
+        if self.driver.events.iter().any(is_urgent) || now >= self.next_save_at {
             self.log_record = self.driver.node.create_log_record(now);
-            self.last_save = (change_count, now + LOG_RECORD_INTERVAL);
+            self.next_save_at = now + LOG_RECORD_INTERVAL;
         }
         let find_overdue = |requests: &BTreeMap<_, (Request, Micros)>, timeout| {
             let (request, received_at) = requests.values().next()?;

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nilhaven_config::OPENINGS_FILE_NAME;
 use nilhaven_config::files::{Access, Document};
 use nilhaven_protocol::member::{LOG_RECORD_INTERVAL, LogRecord, MemberNode};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
@@ -50,22 +51,21 @@ pub(super) fn load_log_record(manifest_directory: &Path, aggregator_count: u8) -
     LogRecord::default()
 }
 
-/// Saves the record at once after a new run or a loss, and new positions every [`LOG_RECORD_INTERVAL`]. Never returns.
-pub(super) async fn save_log_record(driver: Arc<Driver<MemberNode>>, manifest_directory: PathBuf) {
-    let (mut saved, mut last_change_count, mut due_at) = (LogRecord::default(), 0, Instant::now());
+/// Saves the record at each `urgent_change`, and new positions every [`LOG_RECORD_INTERVAL`]. Never returns.
+pub(super) async fn save_log_record(
+    driver: Arc<Driver<MemberNode>>,
+    manifest_directory: PathBuf,
+    urgent_change: Arc<Notify>,
+) {
+    let (mut saved, mut delay) = (LogRecord::default(), POLL_INTERVAL);
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        let change_count = driver.lock_node().count_log_changes();
-        if std::mem::replace(&mut last_change_count, change_count) == change_count
-            && Instant::now() < due_at
-        {
-            continue;
-        }
+        let timeout = std::mem::replace(&mut delay, POLL_INTERVAL);
+        let _ = tokio::time::timeout(timeout, urgent_change.notified()).await;
         let record = driver.lock_node().create_log_record(read_monotonic());
         if record.has_same_logs(&saved) {
             continue;
         }
-        due_at = Instant::now() + Duration::from_micros(LOG_RECORD_INTERVAL);
+        delay = Duration::from_micros(LOG_RECORD_INTERVAL);
         let (written, directory) = (record.clone(), manifest_directory.clone());
         if let Ok(true) =
             tokio::task::spawn_blocking(move || write_log_record(written, &directory)).await
@@ -134,7 +134,7 @@ mod tests {
                     "truncated_before": null,
                 },
                 "lost": [{"start": 0, "end": 4}],
-                "undated_loss_at": null,
+                "undated_loss_age": null, "is_used": true,
             }},
             "used": [{"start": 0, "end": 5}],
         });

@@ -42,6 +42,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running member node.
 pub struct Node {
+    log_record_change: Arc<tokio::sync::Notify>,
     /// The member's name and the node's number, such as `m00-1`.
     pub name: String,
     pub member: MemberId,
@@ -160,6 +161,7 @@ impl Node {
         let admission_filter = Arc::clone(state.get_admission_filter());
         let driver = Driver::new(state, network);
         let node = Arc::new(Self {
+            log_record_change: Arc::default(),
             name: format!("{organization}-{}", config.node),
             member,
             replica_count: config.store.peers.len(),
@@ -217,6 +219,7 @@ impl Node {
         tokio::spawn(save_log_record(
             Arc::clone(&node.driver),
             config.manifest_dir.clone(),
+            Arc::clone(&node.log_record_change),
         ));
         tokio::spawn(Arc::clone(&node).detect_faults());
         tokio::spawn(Arc::clone(&node).record_aggregator_contacts());
@@ -271,6 +274,7 @@ impl Node {
                     .record_decline(coordinator, cause, read_monotonic())
             }
             MemberEvent::WorkDropped(work) => record_dropped_work(work),
+            MemberEvent::LogRecordChanged => self.log_record_change.notify_one(),
             MemberEvent::ValuesLost(committee) => tracing::error!(
                 committee,
                 "most aggregators have started with empty or old disks, so earlier query IDs expire"

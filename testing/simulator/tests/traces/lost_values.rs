@@ -119,6 +119,14 @@ fn member_that_was_down_finds_a_loss_that_precedes_a_rolling_replacement() {
 }
 
 #[test]
+fn consortium_that_is_founded_again_before_its_first_query_serves_at_once() {
+    let mut cluster = start_system(1);
+    restart_together(&mut cluster, &A[..3], Replaced);
+    cluster.run_for(2 * SECOND);
+    decide_request(&mut cluster, QUERIER);
+}
+
+#[test]
 fn power_failure_of_every_node_keeps_the_answers_and_refuses_no_new_query() {
     let mut cluster = start_system(1);
     let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);

@@ -28,6 +28,8 @@ pub const LOG_RECORD_INTERVAL: Micros = 2 * SECOND;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct CommitteeLog {
     continuity: Continuity,
+    /// Whether this node has seen a query or a vote. Until then, a consortium can be founded again at once.
+    is_used: bool,
     /// The timestamps of the IDs whose values may be lost.
     lost: TimestampSet,
     /// The least age of a loss that enters `lost` with the next reading of the committee's clock.
@@ -49,6 +51,7 @@ impl LogRecord {
     ) -> Self {
         let log = CommitteeLog {
             continuity: Continuity::from_nonempty_disks(aggregator_count),
+            is_used: true,
             ..CommitteeLog::default()
         };
         Self {
@@ -71,8 +74,8 @@ pub(super) struct LogCheck {
     relayed: BTreeMap<AggregatorAddress, TimestampSet>,
     /// The last reading of the committee's clock.
     unix_ms: u64,
-    /// Counts the admitted runs and the losses, which the driver saves at once.
-    pub change_count: u64,
+    /// Set by a new run, a first use or a loss, which the driver saves at once.
+    pub has_urgent_change: bool,
 }
 
 impl LogCheck {
@@ -129,21 +132,33 @@ impl LogCheck {
         (self.committees.range(..acceptor.committee))
             .for_each(|(_, older)| new_log.lost.merge(&older.lost));
         let log = self.committees.entry(acceptor.committee).or_insert(new_log);
-        if (log.continuity).find_loss(acceptor.aggregator, history, aggregator_count) {
+        log.is_used |= status.synced.position.shows_votes() || history.shows_votes();
+        if (log.continuity).find_loss(acceptor.aggregator, history, aggregator_count) && log.is_used
+        {
             let age = log.undated_loss_age.get_or_insert(Micros::MAX);
             *age = status.run_age.min(*age);
         }
         log.continuity
             .admit_run(acceptor.aggregator, status.synced, roster);
         let is_admitted = self.observe_position(acceptor, status.synced);
-        self.change_count += u64::from(is_admitted);
+        self.has_urgent_change |= is_admitted;
         is_admitted
     }
 
     /// Records how far `acceptor` has got, and returns whether the shares of that run count.
     pub fn observe_position(&mut self, acceptor: AggregatorAddress, synced: RunPosition) -> bool {
+        if synced.position.shows_votes() {
+            self.observe_use(acceptor.committee);
+        }
         (self.committees.get_mut(&acceptor.committee))
             .is_some_and(|log| log.continuity.observe_position(acceptor.aggregator, synced))
+    }
+
+    /// Records that `committee` may decide a query.
+    pub fn observe_use(&mut self, committee: u8) {
+        if let Some(log) = self.committees.get_mut(&committee) {
+            self.has_urgent_change |= !std::mem::replace(&mut log.is_used, true);
+        }
     }
 
     /// Takes the committee's clock, while a majority is heard. Returns the committees whose losses it has dated.
@@ -155,7 +170,7 @@ impl LogCheck {
             if let Some(age) = log.undated_loss_age.take() {
                 log.lost.merge(&self.used.list_older_than(age, now));
                 committees.push(committee);
-                self.change_count += 1;
+                self.has_urgent_change = true;
             }
         }
         committees
