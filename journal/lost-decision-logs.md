@@ -49,6 +49,9 @@ The independent reviewer of the design, a model, found no second answer, and con
 | A second process of a node starts by mistake and is stopped. Gateways have retired the first, which notices only at a query's prepare. | Fixed: a ping that names another run makes the acceptor check its epoch, and so recover again. Meanwhile gateways show it as not voting. |
 | One aggregator forges a restart, which expires all earlier IDs. | Open, and in the threat model. A true restart from attested sources can be in only one running acceptor's history, so a majority cannot be required. That aggregator can already stop its committee. |
 
+A second reviewer, a model, named the forged loss too, and two windows of the second limit. A node without evidence can answer in the round trip before the first reports reach it, although the
+check at the opening usually wins that race. And nodes that crash with the aggregators forget their last 2 s of positions.
+
 ## Limits
 
 Each names two histories with the same inputs, which need different answers.
