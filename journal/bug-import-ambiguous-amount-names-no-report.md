@@ -1,6 +1,8 @@
 # The rejection of an ambiguous amount names no former report
 
-**Open. Found by** an independent tester of the fixes, a model.
+This describes 0.5.0. [IDs from canonical content](import-content-ids.md) followed.
+
+**Found by** an independent tester of the fixes, a model.
 
 **How it shows.** Release 0.4.0 saves a row with `"12,346",EUR` and no `report_id` as 12346 EUR. After the upgrade the row is rejected,
 and its cause names no report to retract. Corrected to `12,35`, it becomes a second report.

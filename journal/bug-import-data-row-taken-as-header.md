@@ -1,5 +1,7 @@
 # A data row was taken for the header
 
+This describes 0.5.0. [One mapping for each file](import-mapping.md) replaced these rules.
+
 **Found by** the independent tester of the clients, a model.
 
 **How it showed.** Under `email,channel,signal`, the row `a@example.com,Phone,Device` became the header. With `--skip-invalid`, the addresses were lost and a word was saved as a device.

@@ -1,5 +1,7 @@
 # Rows without `report_id` counted twice for an alias, or lost an identifier to a similar row
 
+This describes 0.5.0. [IDs from canonical content](import-content-ids.md) followed.
+
 **Found by** an independent tester of input formats, a model, and an independent tester of the clients, a model.
 
 **How it showed.** Rows with `payee@ya.ru` and `payee@yandex.ru` became two reports. A row with a Java-form address was saved with only that address, or not at

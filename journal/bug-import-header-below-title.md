@@ -1,5 +1,7 @@
 # A header without known names, below a title with one, was saved as a device
 
+This describes 0.5.0. [One mapping for each file](import-mapping.md) replaced these rules.
+
 **Found by** an independent tester of the fixes, a model.
 
 **How it showed.** Below the title `Case,Device`, the header `ref,fingerprint_v2` was saved as a report, with exit status 0.

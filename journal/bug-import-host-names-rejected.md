@@ -1,6 +1,8 @@
 # Valid host names and serial numbers are rejected as words
 
-**Open. Found by** an independent tester of the fixes, a model.
+This describes 0.5.0. [One mapping for each file](import-mapping.md) replaced these rules.
+
+**Found by** an independent tester of the fixes, a model.
 
 **How it shows.** With `--category` and `--confirmed-at`, `import` rejects these rows and exits with 1. Release 0.4.0 accepted them.
 

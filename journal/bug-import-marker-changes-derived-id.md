@@ -1,5 +1,7 @@
 # A marker of a missing device changed a derived ID
 
+This describes 0.5.0. [IDs from canonical content](import-content-ids.md) followed.
+
 **Found by** the independent tester of the clients, a model.
 
 **How it showed.** A row counted twice if its empty device cell was written once as `<NA>`.

@@ -1,5 +1,7 @@
 # Names, words and row numbers were imported as devices
 
+This describes 0.5.0. [One mapping for each file](import-mapping.md) replaced these rules.
+
 **Found by** an independent tester of input formats, a model, and an independent tester of the importer's fixes, a model.
 
 **How it showed.** With exit status 0, an import saved `bo7` below the second header `analyst1,handset`, `Bo7` from `Lind,Bo7,d-1`, `1 d-2` from a printed

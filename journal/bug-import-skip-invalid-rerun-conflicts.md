@@ -1,6 +1,8 @@
 # A rerun with `--skip-invalid` conflicts with a saved placeholder
 
-**Open. Found by** an independent tester of the fixes, a model.
+This describes 0.5.0. [IDs from canonical content](import-content-ids.md) followed.
+
+**Found by** an independent tester of the fixes, a model.
 
 **How it shows.** Release 0.4.0 imports the email and device `payee@example.com,pending`. After the upgrade, a rerun with `--skip-invalid` exits with 1:
 "a report with this ID and other content is already saved". The cause gives no advice to retract. The saved report stays, and counts once.

@@ -1,5 +1,7 @@
 # A total in another language was imported as a device
 
+This describes 0.5.0. [One mapping for each file](import-mapping.md) replaced these rules.
+
 **Found by** an independent tester, a model.
 
 **How it showed.** The footer `Gesamt,12` saved the device `Gesamt` or `12`, with exit status 0, if options gave the category and the date.

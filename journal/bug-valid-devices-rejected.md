@@ -1,6 +1,6 @@
 # Some valid devices are rejected
 
-**Found by** independent testers, all models. It stays open. Each rejection names its remedy.
+**Found by** independent testers, all models. Each rejection names its remedy.
 
 | Value | Cause | What accepting it would do |
 |---|---|---|
@@ -10,5 +10,4 @@
 
 An expiry of `01/01/70` is no bug: it is the zero date 1970-01-01, as in 0.4.0.
 
-**Tests.** `known_issue_a_capitalized_prefix_of_hexadecimal_letters_is_rejected`, `known_issue_a_word_among_device_ids_is_rejected`,
-`known_issue_a_device_that_looks_rounded_in_an_export_of_release_0_4_is_rejected`.
+The last two are [limits of the importer](import-mapping.md). The first is valid since normalization version 3.

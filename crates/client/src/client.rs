@@ -124,6 +124,19 @@ impl Client {
         self.execute(request.with_parameter("restore", true)).await
     }
 
+    /// Reads only a report's state, which the scope `submit` permits. With `is_restore`, a store
+    /// that is behind answers too.
+    pub async fn get_report_state(
+        &self,
+        report_id: &str,
+        is_restore: bool,
+    ) -> Result<nilhaven_api::ReportStateResponse, ClientError> {
+        let request =
+            Request::new(Method::GET, "v1/report-state").with_parameter("report_id", report_id);
+        self.execute(request.with_parameter("restore", is_restore))
+            .await
+    }
+
     /// Retracts a report permanently. An unknown ID is the problem `report_not_found`, and
     /// cannot be used afterwards either.
     pub async fn retract_report(&self, report_id: &str) -> Result<ReportReceipt, ClientError> {

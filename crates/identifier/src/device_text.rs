@@ -77,11 +77,18 @@ const LABEL_PATTERN: &str = r"(?xi-u)^(?:
       \ ?[:=]\ ? [[:xdigit:]:-]{14,}
 )$";
 
-/// How Python, SQL, Java, Swift, Scala and Rust print a string, or a container of one.
+/// How programming languages and databases print a string, or a container of one. Several fields in
+/// brackets may be a composite fingerprint.
 const WRAPPER_PATTERN: &str = r"(?x)^(?:
       [buN] (?:'.+' | \x22.+\x22)
     | (?:Optional|Some|bytearray) \(.+\) | Optional \[.+\]
     | [\[(] ['\x22] [^'\x22]+ ['\x22] ,? [\])]
+    # Any constructor: `ObjectId(...)`, `uuid.UUID('...')`, `ARRAY['...']`. `Kiosk(17)` is a name.
+    | (?:new\ )? [A-Za-z_][A-Za-z_.:$]* (?: \(.{4,}\) | \[.{4,}\] | \{.{4,}\} )
+    # An array, tuple, set or object of one element.
+    | [\[({<]+ [^\[\](){}<>,]* [0-9_-] [^\[\](){}<>,]* ,? [\])}>]+ | \{ [^,]+ \}
+    # An XML element, a typed SQL literal, and Markdown's code span.
+    | <[A-Za-z][^<>]*> [^<>]+ </[^<>]+> | .+'::[a-z]+ | `.+`
 )$";
 
 /// An ellipsis at the end of any ID, or anywhere in a hexadecimal one.

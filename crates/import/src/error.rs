@@ -46,13 +46,17 @@ pub enum ImportError {
     #[error("header on line {line}: {cause}")]
     InvalidHeader { line: u64, cause: String },
     #[error(
-        "line {second_line} is a header with other columns than line {first_line}; split the file there, or delete the line that is no header"
+        "line {second_line} is a header with other columns than line {first_line}; split the file there, or pass --header-line {second_line} to skip everything above it"
     )]
     HeadersDiffer { first_line: u64, second_line: u64 },
     #[error(
-        "line {line} looks like a report, but is above the header on line {header_line}; move the header above it, or delete it if it is a title"
+        "line {line} looks like a report, but is above the header on line {header_line}; move the header above it, or pass --header-line {header_line} if it is a title"
     )]
     RowAboveHeader { line: u64, header_line: u64 },
+    #[error(
+        "line {line} has only words, and may be the header of the rows below it; pass --header-line {line} and --column FIELD=NAME to read only those, or --device-pattern if it is data"
+    )]
+    UnknownHeader { line: u64 },
     #[error("{0}")]
     InvalidMapping(String),
     #[error("the row on line {line} exceeds {max_bytes} bytes; check it for an unclosed quote")]

@@ -33,6 +33,7 @@ pub(crate) async fn reconcile_reports(
     }
     let needs_lookup = |parsed: &ParsedReport| {
         parsed.former_report_id.is_some()
+            || !parsed.spelling_ids.is_empty()
             || !parsed.misread_report_ids.is_empty()
             || parsed.cause_if_new.is_some()
             || get_trimmed_id(&parsed.report).is_some()
@@ -65,6 +66,15 @@ async fn reconcile_report(
 ) -> Result<Option<String>, ClientError> {
     let report = &mut parsed.report;
     let lookup = async {
+        for spelling_id in &parsed.spelling_ids {
+            let lookup = uploader
+                .client
+                .get_report_state(spelling_id, uploader.is_restore);
+            if lookup.await?.state.is_some() {
+                report.report_id.clone_from(spelling_id);
+                break;
+            }
+        }
         for misread_id in &parsed.misread_report_ids {
             // A retraction does not show whether the case was cleared or the misreading removed.
             if read_identifiers(uploader, misread_id).await? != Saved::Nothing

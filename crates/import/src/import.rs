@@ -120,6 +120,8 @@ struct Batch {
 struct SentReport {
     report_id: String,
     identifier_count: usize,
+    /// Whether the ID shows that a saved report is the same row, even if its content differs.
+    has_spelling_id: bool,
     dropped_cells: Vec<DroppedCell>,
 }
 
@@ -225,6 +227,7 @@ async fn process_batch(
         let sent = SentReport {
             report_id: parsed.report.report_id.clone(),
             identifier_count: parsed.report.identifiers.len(),
+            has_spelling_id: !parsed.spelling_ids.is_empty() && parsed.report.level.is_none(),
             dropped_cells: parsed.dropped_cells,
         };
         reports.push(parsed.report);
@@ -261,6 +264,11 @@ fn record_group(
                 summary.dropped_cells += 1;
             }
             summary.identifiers += sent.identifier_count as u64;
+            // An earlier release saved the same row, in another form or with a cell that is invalid now.
+            let outcome = match outcome {
+                ReportOutcome::Conflict if sent.has_spelling_id => ReportOutcome::Duplicate,
+                outcome => outcome,
+            };
             summary.reports.add_outcome(outcome);
             match outcome {
                 ReportOutcome::Conflict => group.reject_rows(CONFLICT_CAUSE),

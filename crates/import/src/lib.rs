@@ -29,8 +29,8 @@ pub use export::export_reports;
 pub use import::{ImportJob, ImportSummary, import_file};
 pub use output::AtomicFile;
 pub use read::{
-    CategoryLabel, ColumnMapping, DateOrder, DecimalSeparator, DroppedCell, Field, Format,
-    ParsedReport, ReadOptions, Rejection, ReportReader, SkippedRows, parse_category,
+    CategoryLabel, ColumnMapping, DateOrder, DecimalSeparator, DevicePattern, DroppedCell, Field,
+    Format, ParsedReport, ReadOptions, Rejection, ReportReader, SkippedRows, parse_category,
     parse_timestamp,
 };
 pub use upload::{DEFAULT_CONCURRENCY, OutcomeCounts};

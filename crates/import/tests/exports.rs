@@ -6,7 +6,7 @@ use std::{fs, path::Path};
 
 use common::read_with;
 use nilhaven_api::{Category, IdentifierType, ValidReport};
-use nilhaven_import::{ImportError, ReadOptions};
+use nilhaven_import::{ImportError, ReadOptions, ReportReader};
 
 fn load_sample(name: &str) -> String {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/exports");
@@ -135,7 +135,11 @@ fn closing_text_in_a_device_column_is_rejected() {
             assert_result(&content, &["d-17"], &["footer"]);
         }
     }
-    assert_result("device,note\nRun on Jan 5, 2024\n", &[], &["footer"]);
+    assert_result(
+        "device,note\nd-17,\nRun on Jan 5, 2024\n",
+        &["d-17"],
+        &["footer"],
+    );
     for device in [
         "Galaxy Tab R58M123ABCD",
         "Mozilla/5.0 (X11; Linux x86_64) like Gecko",
@@ -145,8 +149,8 @@ fn closing_text_in_a_device_column_is_rejected() {
         assert_result(&format!("device\n{device}\n"), &[device], &[]);
     }
     assert_result(
-        "report_id,device\n1,front desk kiosk\n",
-        &["front desk kiosk"],
+        "report_id,device\n1,front desk kiosk\n2,d-17\n",
+        &["front desk kiosk", "d-17"],
         &[],
     );
 }
@@ -291,16 +295,23 @@ fn a_list_needs_a_type_and_no_header() {
     }
 }
 
-/// The expected ID is the one that release 0.2.0 derives.
+/// The spelling ID is the one that release 0.2.0 derives.
 #[test]
 fn a_derived_report_id_survives_normalization_version_2() {
-    let reports = assert_result(
-        "email,device\npayee@ya.ru,<NA>\n",
-        &["payee@yandex.ru"],
-        &[],
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(
+        &file,
+        "email,device,category,confirmed_at\npayee@ya.ru,<NA>,other,2024-01-05\n",
+    )
+    .unwrap();
+    let mut reader = ReportReader::open(file.path(), ReadOptions::default()).unwrap();
+    let parsed = reader.next().unwrap().unwrap().unwrap();
+    assert_eq!(
+        parsed.spelling_ids,
+        ["import-fdf8e41dc5524a50360cc63b3e082ebb"]
     );
     assert_eq!(
-        reports[0].report_id,
-        "import-fdf8e41dc5524a50360cc63b3e082ebb"
+        parsed.report.report_id,
+        "import-b41dec1ae05da5accb33b0d9453d27e4"
     );
 }

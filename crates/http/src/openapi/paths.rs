@@ -211,6 +211,22 @@ fn build_report_paths() -> Value {
         "Read also from a store that is behind, in order to refill it.",
         json!({"type": "boolean"}),
     );
+    let derived_id = json!({
+        "name": "report_id", "in": "query", "required": true,
+        "schema": {"type": "string", "pattern": r"^import-[^\x00-\x1f\x7f-\x9f]*$", "maxLength": MAX_ID_CHARACTERS},
+    });
+    let get_state = Operation::new(
+        "getReportState",
+        "Check whether an import's derived ID is in use",
+    )
+    .with_field("parameters", json!([derived_id, restore]))
+    .with_scope(Scope::Submit)
+    .with_json(
+        200,
+        "The state, or null for an unknown ID.",
+        "ReportStateResponse",
+    )
+    .with_problems(&[InvalidRequest, NotReady]);
     let get = Operation::new("getReport", "Read a report")
         .with_field(
             "parameters",
@@ -232,6 +248,7 @@ fn build_report_paths() -> Value {
         .with_problems(&[ReportNotFound, NotSaved]);
     json!({
         "/v1/reports": {"post": save, "get": export.build()},
+        "/v1/report-state": {"get": get_state.build()},
         "/v1/reports/batch": {"post": save_batch.build()},
         "/v1/reports/{report_id}": {
             "parameters": [{

@@ -289,6 +289,10 @@ fn build_report_schemas() -> Value {
         "ReportBatchRequest": describe_request(batch, &["allowance", "restore"]),
         "ReportBatchResponse":
             describe_object(json!({"results": describe_array("ReportReceipt")}), &[]),
+        "ReportStateResponse": describe_object(
+            json!({"state": allow_null(describe_enum(&["live", "expired", "retracted"]))}),
+            &[],
+        ),
         "ReportPage": describe_object(page, &[]),
     })
 }

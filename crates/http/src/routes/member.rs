@@ -109,6 +109,10 @@ impl<B: MemberBackend> MemberRouter<B> {
                 self.reports.commit_staged_batches(body).await
             }
             (_, "/v1/staged-batches" | "/v1/staged-batches/commit", _) => Ok(reject_method("POST")),
+            (&Method::GET, "/v1/report-state", _) => {
+                authorize(Access::Read(Scope::Submit)).await?;
+                super::report_state::get_report_state(&*self.backend, request.uri()).await
+            }
             // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
                 authorize(Access::Read(Scope::Read)).await?;
@@ -217,6 +221,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             (_, "/v1/reports" | "/v1/tokens" | "/v1/token-backup", _) => {
                 Ok(reject_method("GET, HEAD, POST"))
             }
+            (_, "/v1/report-state", _) => Ok(reject_method("GET")),
             (_, "/v1/reports/batch", _) => Ok(reject_method("POST")),
             (_, _, Some(_)) => Ok(reject_method("DELETE, GET, HEAD")),
             _ => self.node.route_request(request).await,

@@ -11,6 +11,7 @@ mod manifest_approval;
 mod member;
 mod node;
 mod normalizations;
+mod report_state;
 mod reports;
 mod rescoring;
 mod tokens;

@@ -425,7 +425,7 @@ impl From<ReportError> for Rejection {
 }
 
 /// Ignores other parameters, as release 0.3.0 does.
-fn parse_flag(uri: &Uri, flag: &str) -> Result<bool, FieldError> {
+pub(super) fn parse_flag(uri: &Uri, flag: &str) -> Result<bool, FieldError> {
     let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
     let mut values = parameters.filter_map(|(name, value)| (name == flag).then_some(value));
     match (values.next().as_deref(), values.next()) {

@@ -29,6 +29,8 @@ pub(super) fn parse_amount(
     separator: Option<DecimalSeparator>,
 ) -> Result<u64, AmountError> {
     let currency = Currency::from_code(currency_code);
+    let unsigned = strip_plus_sign(text);
+    let text = unsigned.unwrap_or(text);
     let (text, exponent) = if is_in_minor_units {
         (text, 0)
     } else {
@@ -48,6 +50,10 @@ pub(super) fn parse_amount(
             .find_map(|unit| text.strip_prefix(unit).or_else(|| text.strip_suffix(unit)));
         (without_unit.unwrap_or(text).trim(), usize::from(exponent))
     };
+    // The sign may also stand between the unit and the number.
+    let text = strip_plus_sign(text)
+        .filter(|_| unsigned.is_none())
+        .unwrap_or(text);
     if text.contains(['e', 'E']) && is_floating_point_number(text) {
         return parse_scientific(text, exponent).ok_or(AmountError::ScientificNotation);
     }
@@ -65,6 +71,14 @@ pub(super) fn parse_amount(
         .filter(|(_, fraction)| fraction.len() <= exponent)
         .and_then(|(integer, fraction)| format!("0{integer}{fraction:0<exponent$}").parse().ok())
         .ok_or(AmountError::Malformed)
+}
+
+fn strip_plus_sign(text: &str) -> Option<&str> {
+    const SIGNS: [char; 2] = ['+', '＋'];
+    (text
+        .strip_prefix(SIGNS)
+        .or_else(|| text.strip_suffix(SIGNS)))
+    .map(str::trim)
 }
 
 /// Reads `1.25050E+03` only if its digits reach the minor unit, so that none was rounded away.
@@ -146,6 +160,31 @@ mod tests {
         }
         for text in ["125000", "1,25,000", "125000.0", "125000.000"] {
             assert_eq!(parse_amount(text, "EUR", true, None), Ok(125_000), "{text}");
+        }
+    }
+
+    #[test]
+    fn one_plus_sign_is_accepted() {
+        for text in [
+            "+182.40",
+            "182,40+",
+            "+ 182.40",
+            "＋182.40",
+            "+€182.40",
+            "EUR +182.40",
+            "182.40+ EUR",
+            "+000182.40",
+            "+1.8240E+02",
+        ] {
+            assert_eq!(parse_amount(text, "EUR", false, None), Ok(18_240), "{text}");
+        }
+        assert_eq!(parse_amount("+18240", "EUR", true, None), Ok(18_240));
+        for text in ["+", "++5", "+5+", "+-5", "1+2", "−5"] {
+            assert_eq!(
+                parse_amount(text, "EUR", false, None),
+                Err(Malformed),
+                "{text}"
+            );
         }
     }
 

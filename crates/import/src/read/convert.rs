@@ -3,7 +3,7 @@
 use nilhaven_api::{
     FIRST_REVISION, ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS, validate_report_id,
 };
-use nilhaven_identifier::{NormalizedIdentifier, is_floating_point_number, is_missing_value};
+use nilhaven_identifier::{NormalizedIdentifier, is_missing_value};
 
 use super::{
     DecimalSeparator, DroppedCell, Field, ParsedReport, ReadOptions, Rejection, Row, RowGroup,
@@ -13,8 +13,10 @@ use super::{
         DateError, is_no_expiry_text, is_truncated_last_date, parse_former_timestamp,
         parse_timestamp, parse_with_former_zone,
     },
+    derived_ids::derive_report_id,
     identifiers::RowIdentifiers,
     neighbors::NEIGHBOR_CAUSE,
+    report_id::{check_report_id, is_marker, may_be_marker},
 };
 
 /// The markers of a missing value in columns of free text, where `unknown` may be a label.
@@ -25,7 +27,7 @@ const RETRACTION_ADVICE: &str = "retract that report only if it exists, no other
 pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
 /// A mapped, non-empty value.
-#[derive(Hash)]
+#[derive(Clone, Hash)]
 pub(super) struct Cell {
     pub field: Field,
     pub text: String,
@@ -165,6 +167,7 @@ impl RowValues {
             dropped_cells,
             former_report_id,
             is_former_id_shared: false,
+            spelling_ids: Vec::new(),
             misread_report_ids,
             cause_if_new: identifiers.cause_if_new,
         })
@@ -234,7 +237,31 @@ impl RowValues {
             parse_timestamp(text, order, time_zone)
                 .or_else(|error| parse_with_former_zone(text, order, time_zone).ok_or(error))
         };
-        let report = (self.build_report("derived", Vec::new(), options, parse_time)).ok()?;
+        let mut former = Self {
+            cells: self.cells.clone(),
+            is_amount_json_number: self.is_amount_json_number,
+            ..Self::default()
+        };
+        for Cell { field, text, .. } in &mut former.cells {
+            let without_unit = text.trim_start_matches(char::is_alphabetic);
+            if *field == Field::Amount && without_unit.starts_with('.') {
+                *text = without_unit.to_owned();
+            }
+        }
+        let mut former_options = options.clone();
+        let label = self.get_value(Field::Category);
+        if let Some(category) =
+            label.and_then(|text| find_similar_label(text, &options.category_labels))
+        {
+            former.cells.retain(|cell| cell.field != Field::Category);
+            former_options.category = Some(category);
+        }
+        // That release took an ambiguous separator for a thousands separator, which gives the larger amount.
+        let readings = [DecimalSeparator::Point, DecimalSeparator::Comma].map(|separator| {
+            former_options.decimal_separator = options.decimal_separator.or(Some(separator));
+            former.build_report("derived", Vec::new(), &former_options, parse_time)
+        });
+        let report = (readings.into_iter().flatten()).max_by_key(|report| report.amount_minor)?;
         let content = self.apply_former_readings(&report, options);
         Some(derive_report_id(&content, version_1))
     }
@@ -336,30 +363,20 @@ impl RowGroup {
                 "report_id: other rows with this ID are not adjacent to this one; sort the file by report_id",
             ));
         }
+        if self.may_merge_cases() {
+            return Err(self.reject_rows("report_id: several rows share this value, which may mark a missing ID; give each case its ID, or list one case's identifiers in the columns type and value"));
+        }
         let mut parts = results.into_iter().flatten();
-        let ParsedReport {
-            report: mut merged,
-            mut dropped_cells,
-            former_report_id,
-            is_former_id_shared,
-            misread_report_ids,
-            mut cause_if_new,
-        } = parts.next().expect("a group has at least one row");
-        let mut identifiers = std::mem::take(&mut merged.identifiers);
-        for ParsedReport {
-            mut report,
-            dropped_cells: cells,
-            cause_if_new: cause,
-            ..
-        } in parts
-        {
-            dropped_cells.extend(cells);
-            cause_if_new = cause_if_new.or(cause);
-            identifiers.append(&mut report.identifiers);
-            if report.level != merged.level {
+        let mut parsed = parts.next().expect("a group has at least one row");
+        let mut identifiers = std::mem::take(&mut parsed.report.identifiers);
+        for mut part in parts {
+            parsed.dropped_cells.append(&mut part.dropped_cells);
+            parsed.cause_if_new = parsed.cause_if_new.or(part.cause_if_new);
+            identifiers.append(&mut part.report.identifiers);
+            if part.report.level != parsed.report.level {
                 return Err(self.reject_rows("report_level: rows with this report_id differ in it"));
             }
-            if report != merged {
+            if part.report != parsed.report {
                 return Err(self.reject_rows(
                     "report_id: rows with this ID differ in category, dates or amount",
                 ));
@@ -375,7 +392,8 @@ impl RowGroup {
         if identifiers.is_empty() {
             let mut rejections = self.reject_rows(NO_IDENTIFIER_CAUSE);
             for rejection in &mut rejections {
-                if let Some(cell) = dropped_cells
+                if let Some(cell) = parsed
+                    .dropped_cells
                     .iter()
                     .find(|cell| cell.rejection.line == rejection.line)
                 {
@@ -384,17 +402,7 @@ impl RowGroup {
             }
             return Err(rejections);
         }
-        let mut parsed = ParsedReport {
-            report: ValidReport {
-                identifiers,
-                ..merged
-            },
-            dropped_cells,
-            former_report_id,
-            is_former_id_shared,
-            misread_report_ids,
-            cause_if_new,
-        };
+        parsed.report.identifiers = identifiers;
         if !self.rows[0].values.has_report_id_column {
             self.derived_ids.adjust_report(&mut parsed);
             if self.is_id_expected {
@@ -402,6 +410,24 @@ impl RowGroup {
             }
         }
         Ok(parsed)
+    }
+
+    /// Returns whether rows that each have the columns of a whole case share an ID that may be a marker.
+    fn may_merge_cases(&self) -> bool {
+        let first = &self.rows[0];
+        let is_second_value = |cell: &Cell| {
+            cell.field.has_identifier()
+                && first
+                    .values
+                    .get_value(cell.field)
+                    .is_some_and(|text| text != cell.text)
+        };
+        let other_rows = self.rows[1..].iter().filter(|row| row.cells != first.cells);
+        other_rows
+            .flat_map(|row| &row.values.cells)
+            .any(is_second_value)
+            && first.values.get_value(Field::Type).is_none()
+            && first.get_report_id().is_some_and(may_be_marker)
     }
 
     pub(crate) fn reject_rows(&self, cause: &str) -> Vec<Rejection> {
@@ -413,68 +439,4 @@ impl RowGroup {
             })
             .collect()
     }
-}
-
-/// Returns whether `text` is a missing value, an error such as `#REF!`, or the `####` of a narrow column.
-fn is_marker(text: &str) -> bool {
-    is_missing_value(text)
-        || text.starts_with('#')
-            && (text.ends_with(['!', '?']) || text.bytes().all(|byte| byte == b'#'))
-}
-
-/// A damaged ID would make the report count again when the undamaged file is imported.
-fn check_report_id(cell: &Cell) -> Result<&str, String> {
-    let text = cell.text.trim();
-    let is_number = |digits: &str| digits.bytes().all(|byte| byte.is_ascii_digit());
-    let cause = if is_floating_point_number(text) {
-        "the value is formatted as a floating-point number; export the column as text"
-    } else if text.contains(char::REPLACEMENT_CHARACTER) {
-        "the value is not valid in the file's encoding; pass --encoding"
-    } else if text.starts_with("=\"") || text.strip_prefix('\'').is_some_and(is_number) {
-        "the value starts with a spreadsheet's text marker; remove the marker"
-    } else if text.len() > 1
-        && ['"', '\'']
-            .into_iter()
-            .any(|c| text.starts_with(c) && text.ends_with(c))
-    {
-        "the value is enclosed in quotes that are part of it, as after a space; remove them, and retract a report that an earlier import saved with them"
-    } else {
-        return cell.check_not_rounded().map(|()| &*cell.text);
-    };
-    Err(cause.to_owned())
-}
-
-/// Hashes the canonical content, so that every spelling of a row gets the same ID in every file.
-/// The input is pinned by a test: changing it would count imported reports twice.
-/// For that reason `identifiers` have the forms of normalization version 1.
-pub(super) fn derive_report_id(
-    report: &ValidReport,
-    mut identifiers: Vec<NormalizedIdentifier>,
-) -> String {
-    identifiers.sort_unstable();
-    identifiers.dedup();
-    let mut hasher = blake3::Hasher::new_derive_key("nilhaven import report ID v1");
-    let numbers = [
-        report.confirmed_at_ms.to_string(),
-        report
-            .expires_at_ms
-            .map(|time| time.to_string())
-            .unwrap_or_default(),
-        report
-            .amount_minor
-            .map(|amount| amount.to_string())
-            .unwrap_or_default(),
-    ];
-    let texts = [
-        report.category.as_str(),
-        report.currency.as_deref().unwrap_or_default(),
-    ];
-    let parts = (numbers.iter().map(String::as_bytes))
-        .chain(texts.map(str::as_bytes))
-        .chain(identifiers.iter().map(NormalizedIdentifier::as_bytes));
-    for part in parts {
-        // No part contains a zero byte.
-        hasher.update(part).update(&[0]);
-    }
-    format!("import-{}", &hasher.finalize().to_hex()[..32])
 }

@@ -1,21 +1,16 @@
-//! Finds the header and the delimiter of a CSV file, and recognizes later headers.
+//! Determines the one delimiter and header of a CSV file.
+//!
+//! A candidate is a row that names a field, and is not data under an earlier candidate. One without
+//! rows is a title. If several have rows, the file is ambiguous.
 
-use std::{
-    cell::LazyCell,
-    cmp::Reverse,
-    sync::{Arc, LazyLock},
-};
-
-use nilhaven_identifier::is_missing_value;
-use regex::Regex;
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use super::{
-    DateOrder, Field, ReadOptions,
-    category::resolve_category,
-    columns::{check_header, is_same_name, resolve_column},
+    Field, ReadOptions,
+    columns::resolve_column,
     csv_layout::CsvLayout,
     csv_records::{Record, RecordReader},
-    parse_timestamp,
+    device_format::{DeviceFormat, is_name},
 };
 use crate::{ImportError, rejections::has_rejection_header};
 
@@ -25,17 +20,6 @@ const HEADER_SEARCH_ROWS: usize = 50;
 /// The column in which the file of rejected rows has the lines of a JSON Lines file.
 pub(super) const JSON_COLUMN: &str = "row";
 
-/// Column names that have a digit, such as `Column1` and `device_sha256`.
-pub(super) static NUMBERED_NAME: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?i-u)^((column|col|field)[ _]?\d{1,2}|[a-z_ ]*(sha[_-]?\d{1,3}|md5)[a-z_ ]*)$";
-    Regex::new(pattern).expect("the pattern is valid")
-});
-
-/// A count, a batch number, or a date with or without a time: not a device, unless the rows have such IDs.
-static TITLE_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^([0-9]{1,10}|20[0-9]{6}[T_]?[0-9]{4}([0-9]{2})?)$").expect("the pattern is valid")
-});
-
 #[derive(Clone)]
 pub(super) struct Header {
     pub delimiter: u8,
@@ -43,52 +27,54 @@ pub(super) struct Header {
     pub record: Record,
 }
 
+struct Candidate {
+    header: Header,
+    layout: CsvLayout,
+    /// Another delimiter under which the row is as good a header.
+    other_delimiter: Option<u8>,
+    /// Whether the row cannot be data under the candidates above it.
+    is_certain: bool,
+    /// The lines that hold a report under this header.
+    report_lines: Vec<u64>,
+}
+
+/// The leading rows by their line, each as every delimiter splits it.
+type Readings = BTreeMap<u64, Vec<Header>>;
+
 impl Header {
-    /// Returns the header in `prefix`, the first bytes of the file. No row above it holds a report.
+    /// Returns the header in `prefix`, the first bytes of the file.
     pub fn find(prefix: &[u8], options: &Arc<ReadOptions>) -> Result<Self, ImportError> {
-        let mut candidates = list_candidates(prefix, options)?;
-        candidates.sort_by_cached_key(|header| header.compute_rank(options));
-        let Some((header, others)) = candidates.split_first() else {
-            return infer_list_header(prefix, options).ok_or(ImportError::HeaderNotFound {
-                row_count: HEADER_SEARCH_ROWS,
+        let readings = read_leading_rows(prefix, options);
+        let mut candidates = list_candidates(&readings, options);
+        candidates.sort_by_cached_key(|candidate| {
+            let is_title = candidate.report_lines.is_empty() && !candidate.layout.has_case_field();
+            (is_title, candidate.header.compute_rank(options))
+        });
+        let Some((best, others)) = candidates.split_first() else {
+            return infer_list_header(&readings, options).ok_or(match options.header_line {
+                Some(line) => ImportError::InvalidHeader {
+                    line,
+                    cause: "it names no field; pass --column FIELD=NAME".to_owned(),
+                },
+                None => ImportError::HeaderNotFound {
+                    row_count: HEADER_SEARCH_ROWS,
+                },
             });
         };
-        let (line, rank) = (header.record.line, header.compute_rank(options));
-        if others.iter().any(|other| {
-            other.compute_rank(options) == rank && other.record.cells != header.record.cells
-        }) {
-            let cause = "it has as many known columns under two delimiters; pass --delimiter";
-            return Err(ImportError::InvalidHeader {
-                line,
-                cause: cause.to_owned(),
+        let line = best.header.record.line;
+        if let Some(other) = best.other_delimiter {
+            let [first, second] = [best.header.delimiter, other].map(char::from);
+            let cause = format!("the delimiter may be {first:?} or {second:?}; pass --delimiter");
+            return Err(ImportError::InvalidHeader { line, cause });
+        }
+        if let Some(other) = others.iter().find(|other| !other.is_title_of(best)) {
+            return Err(ImportError::HeadersDiffer {
+                first_line: line.min(other.header.record.line),
+                second_line: line.max(other.header.record.line),
             });
         }
-        let blank_line = header.find_previous_blank_line(prefix);
-        for earlier in others.iter().filter(|other| other.record.line < line) {
-            let row_lines =
-                earlier.list_report_lines(prefix, options, earlier.record.line, line, 0);
-            // A statement's account block is a table with one row, and without the fields of a case.
-            let is_title_block = matches!(row_lines[..], [row_line]
-                if (row_line < blank_line || !earlier.is_valid(options))
-                    && !earlier.has_case_field(options)
-                    && header.has_case_field(options));
-            if !row_lines.is_empty() && !is_title_block {
-                return Err(ImportError::HeadersDiffer {
-                    first_line: earlier.record.line,
-                    second_line: line,
-                });
-            }
-        }
-        match header
-            .list_report_lines(prefix, options, 0, line, blank_line)
-            .first()
-        {
-            Some(&row_line) => Err(ImportError::RowAboveHeader {
-                line: row_line,
-                header_line: line,
-            }),
-            None => Ok(header.clone()),
-        }
+        best.check_rows_above(&readings)?;
+        Ok(best.header.clone())
     }
 
     /// Returns whether this is the header of the rejected rows of a JSON Lines file.
@@ -119,210 +105,141 @@ impl Header {
         };
         self.record.cells.iter().filter(is_known).count()
     }
-
-    /// Returns whether `later` is a row under this header, with values such as `Phone` in its other
-    /// columns. Fails if either may be the header, as when the rows have only devices.
-    fn has_data_row(
-        &self,
-        later: &Self,
-        prefix: &[u8],
-        options: &Arc<ReadOptions>,
-    ) -> Result<bool, ImportError> {
-        let count_cells = |header: &Self| header.record.list_filled_cells().count();
-        // An index column has no name.
-        if self.delimiter != later.delimiter || count_cells(self) + 1 < count_cells(later) {
-            return Ok(false);
-        }
-        let fits_rows = |layout: &CsvLayout| {
-            (RecordReader::new(prefix, self.delimiter).into_records())
-                .skip_while(|record| record.line < later.record.line)
-                .take(HEADER_SEARCH_ROWS)
-                .any(|record| layout.has_checked_identifier(&record))
-        };
-        let layout = CsvLayout::new(self, options.clone());
-        let fits_later = || fits_rows(&CsvLayout::new(later, options.clone()));
-        let is_ambiguous = if layout.is_header(&later.record) {
-            false
-        } else if self.compute_rank(options) < later.compute_rank(options) {
-            later.record.line == self.record.line + 1 && !fits_rows(&layout) && fits_later()
-        } else if fits_later() {
-            fits_rows(&layout)
-        } else if fits_rows(&layout) {
-            return Ok(true);
-        } else {
-            layout.has_report(&later.record)
-        };
-        match is_ambiguous {
-            true => Err(ImportError::HeadersDiffer {
-                first_line: self.record.line,
-                second_line: later.record.line,
-            }),
-            false => Ok(false),
-        }
-    }
-
-    fn is_valid(&self, options: &Arc<ReadOptions>) -> bool {
-        let layout = CsvLayout::new(self, options.clone());
-        let fields = Vec::from_iter(layout.fields.iter().flatten().copied());
-        check_header(&layout.header, &fields, options).is_ok()
-    }
-
-    fn has_case_field(&self, options: &ReadOptions) -> bool {
-        (self.record.cells.iter())
-            .filter_map(|name| resolve_column(name, &options.columns))
-            .any(|field| {
-                matches!(
-                    field,
-                    Field::ReportId | Field::Category | Field::ConfirmedAt
-                )
-            })
-    }
-
-    /// Returns the last line above this header that has only empty cells, or 0.
-    fn find_previous_blank_line(&self, prefix: &[u8]) -> u64 {
-        let is_blank = |text: &[u8]| {
-            (text.iter()).all(|byte| *byte == self.delimiter || byte.is_ascii_whitespace())
-        };
-        ((1..self.record.line).zip(prefix.split_inclusive(|byte| *byte == b'\n')))
-            .filter(|(_, text)| is_blank(text))
-            .last()
-            .map_or(0, |(line, _)| line)
-    }
-
-    /// Returns the lines between `start_line` and `end_line` that are data under this header.
-    /// Above `blank_line`, a row needs a valid category or date if the header has such a column.
-    fn list_report_lines(
-        &self,
-        prefix: &[u8],
-        options: &Arc<ReadOptions>,
-        start_line: u64,
-        end_line: u64,
-        blank_line: u64,
-    ) -> Vec<u64> {
-        let layout = CsvLayout::new(self, options.clone());
-        let has_category_or_date = (layout.fields.iter().flatten())
-            .any(|field| matches!(field, Field::Category | Field::ConfirmedAt));
-        let is_date = |text: &str| {
-            [DateOrder::DayMonthYear, DateOrder::MonthDayYear]
-                .into_iter()
-                .any(|order| parse_timestamp(text, Some(order), &options.time_zone).is_ok())
-        };
-        let fills_every_column = |record: &Record| {
-            layout.header.len() >= 3
-                && record.list_filled_cells().count() >= layout.header.len()
-                && !record.starts_with_label()
-        };
-        let is_number =
-            |record: &Record, index: usize| TITLE_NUMBER.is_match(record.get_text(index));
-        let has_numeric_devices = LazyCell::new(|| {
-            (RecordReader::new(prefix, self.delimiter).into_records())
-                .filter(|record| record.line > self.record.line)
-                .any(|record| {
-                    (layout.device_columns.iter()).any(|&index| is_number(&record, index))
-                })
-        });
-        let has_report_without_numbers = |record: &Record| {
-            let mut record = record.clone();
-            for &index in &layout.device_columns {
-                if is_number(&record, index) && !*has_numeric_devices {
-                    record.cells[index].clear();
-                }
-            }
-            layout.has_report(&record)
-        };
-        let is_report = |record: &Record| {
-            let values = layout.map_cells(record, |_| true);
-            let is_category_valid = (values.get_value(Field::Category))
-                .map(|text| resolve_category(text, &options.category_labels).is_ok());
-            match (
-                is_category_valid,
-                values.get_value(Field::ConfirmedAt).map(is_date),
-            ) {
-                // Such a row is data even if its identifier is invalid.
-                (Some(true), _) if fills_every_column(record) => true,
-                (Some(true), _) | (_, Some(true)) => layout.has_report(record),
-                (Some(false), Some(false)) => false,
-                _ if has_category_or_date && record.line < blank_line => false,
-                _ => has_report_without_numbers(record),
-            }
-        };
-        (RecordReader::new(prefix, self.delimiter).into_records())
-            .take_while(|record| record.line < end_line)
-            .filter(|record| record.line > start_line && !layout.is_annotation(record))
-            .filter(|record| !record.starts_with_comment() && !layout.is_header(record))
-            .filter(is_report)
-            .map(|record| record.line)
-            .collect()
-    }
 }
 
-impl CsvLayout {
-    /// Returns whether `record` has the names of columns, which need not be this layout's.
-    pub fn is_header(&self, record: &Record) -> bool {
-        if self.is_exported_row(record) {
-            return false;
-        }
-        let is_never_a_value =
-            |cell: &String| is_same_name(cell, "report_id") || is_same_name(cell, "confirmed_at");
-        let is_repetition = record.cells.len() >= self.header.len()
-            && (record.cells.iter().zip(&self.header)).all(|(cell, name)| is_same_name(cell, name));
-        if is_repetition || record.cells.iter().any(is_never_a_value) {
-            return true;
-        }
-        let mappings = &self.options.columns;
-        let is_data = |cell: &String| {
-            has_data_character(cell)
-                && !(mappings.iter()).any(|mapping| is_same_name(&mapping.column, cell))
+impl Candidate {
+    fn select_record<'a>(&self, row: &'a [Header]) -> Option<&'a Record> {
+        let reading = row
+            .iter()
+            .find(|reading| reading.delimiter == self.header.delimiter);
+        reading.map(|reading| &reading.record)
+    }
+
+    /// A column's name such as `fingerprint_v2` is a valid device too.
+    fn is_outranked_by(&self, record: &Record) -> bool {
+        let options = &self.layout.options;
+        let other = Header {
+            delimiter: self.header.delimiter,
+            record: record.clone(),
         };
-        let is_parameter = (record.cells.first()).is_some_and(|cell| {
-            cell.contains(": ") && !self.header.iter().any(|name| is_same_name(name, cell))
-        });
-        if is_parameter || record.cells.iter().any(is_data) {
-            return false;
+        record.cells.iter().all(|cell| is_name(cell))
+            && other.count_known_names(options) > self.header.count_known_names(options)
+    }
+
+    /// A statement's account block is a title too: it has one row, and none of the fields of a case.
+    fn is_title_of(&self, table: &Self) -> bool {
+        let header_line = table.header.record.line;
+        match self.report_lines[..] {
+            [] => true,
+            [line] if line < header_line => {
+                (line + 1 < header_line || self.layout.check_header().is_err())
+                    && !self.layout.has_case_field()
+                    && table.layout.has_case_field()
+            }
+            _ => false,
         }
-        let get_field = |index: usize| self.fields.get(index).copied().flatten();
-        let fills_identifier_column = (record.list_filled_cells())
-            .filter(|(_, cell)| !is_missing_value(cell.trim()))
-            .any(|(index, _)| get_field(index).is_some_and(Field::has_identifier));
-        // `Phone` is also an ordinary value of an ignored column.
-        let has_only_names = record.list_filled_cells().all(|(_, cell)| {
-            resolve_column(cell, mappings).is_some()
-                || self.header.iter().any(|name| is_same_name(name, cell))
-        });
-        (record.list_filled_cells())
-            .filter(|&(index, _)| get_field(index) != Some(Field::Type))
-            .flat_map(|(_, cell)| cell.split(DELIMITERS.map(char::from)))
-            .filter_map(|name| resolve_column(name, mappings))
-            .filter(|field| field.has_identifier())
-            .any(|field| {
-                fills_identifier_column || has_only_names && self.fields.contains(&Some(field))
+    }
+
+    /// Fails if a row that would be skipped as a title is a report.
+    fn check_rows_above(&self, readings: &Readings) -> Result<(), ImportError> {
+        let (layout, header_line) = (&self.layout, self.header.record.line);
+        let list_records = || readings.values().filter_map(|row| self.select_record(row));
+        // A title has counts and dates, which are shorter than an IMEI.
+        let has_number_as_device = |record: &Record| {
+            (layout.list_devices(record)).any(|(_, text)| {
+                text.len() < 15 && text.replace(['T', '_'], "").parse::<u64>().is_ok()
             })
-    }
-
-    /// Returns whether the only cell of `record` is a value and then the header. In a file with more
-    /// columns, such a row has too many cells.
-    pub fn ends_with_header(&self, record: &Record) -> bool {
-        // A random ID can end with a shorter name.
-        const MIN_NAME_BYTES: usize = 4;
-        matches!(&self.header[..], [name] if name.len() >= MIN_NAME_BYTES
-            && !record.is_quoted(0)
-            && (record.get_text(0).strip_suffix(name.as_str()))
-                .is_some_and(|value| value.ends_with(|c: char| c.is_alphanumeric() || c == '\u{feff}')))
-    }
-
-    /// Returns whether the header `record` has this layout's fields in the same columns.
-    pub fn has_same_fields(&self, record: &Record) -> bool {
-        (0..self.fields.len().max(record.cells.len())).all(|index| {
-            let name = record.cells.get(index);
-            name.and_then(|name| resolve_column(name, &self.options.columns))
-                == self.fields.get(index).copied().flatten()
+        };
+        let has_numeric_devices =
+            list_records().any(|record| record.line > header_line && has_number_as_device(record));
+        let has_category_or_date =
+            layout.has_field(Field::Category) || layout.has_field(Field::ConfirmedAt);
+        let is_report = |record: &&Record| {
+            let is_complete = record.list_filled_cells().count() >= layout.header.len().max(3);
+            if layout.has_valid_category(record) && is_complete {
+                return true;
+            }
+            layout.has_report(record)
+                && (layout.has_valid_category(record)
+                    || layout.has_valid_date(record)
+                    || (!has_category_or_date || record.line + 1 == header_line && !is_complete)
+                        && (has_numeric_devices || !has_number_as_device(record)))
+        };
+        let mut titles = list_records()
+            .take_while(|record| record.line < header_line)
+            .filter(|record| !record.starts_with_comment() && !record.starts_with_label());
+        titles.find(is_report).map_or(Ok(()), |record| {
+            Err(ImportError::RowAboveHeader {
+                line: record.line,
+                header_line,
+            })
         })
     }
 }
 
-/// Nearly every identifier has a digit or `@`, and few names of columns do.
-pub(super) fn has_data_character(text: &str) -> bool {
-    text.contains(|c: char| c.is_numeric() || c == '@')
+fn read_leading_rows(prefix: &[u8], options: &ReadOptions) -> Readings {
+    let mut readings = Readings::new();
+    for &delimiter in (options.delimiter.as_ref()).map_or(&DELIMITERS[..], std::slice::from_ref) {
+        let records = (RecordReader::new(prefix, delimiter).into_records())
+            .filter(|record| options.header_line.is_none_or(|line| line == record.line));
+        for record in records.take(2 * HEADER_SEARCH_ROWS) {
+            let row = readings.entry(record.line).or_default();
+            row.push(Header { delimiter, record });
+        }
+    }
+    readings
+}
+
+fn list_candidates(readings: &Readings, options: &Arc<ReadOptions>) -> Vec<Candidate> {
+    let mut candidates = Vec::<Candidate>::new();
+    'rows: for (index, (&line, row)) in readings.iter().enumerate() {
+        let mut is_certain = false;
+        // The row belongs to the nearest candidate that can read it, but to none above a table.
+        for candidate in candidates.iter_mut().rev() {
+            let has_rows = !candidate.report_lines.is_empty();
+            match candidate.select_record(row) {
+                Some(record) if candidate.layout.is_header(record) => {
+                    is_certain = true;
+                    if has_rows && candidate.layout.has_same_fields(record) {
+                        continue 'rows;
+                    }
+                }
+                Some(record)
+                    if candidate.layout.has_report(record)
+                        && !candidate.is_outranked_by(record) =>
+                {
+                    candidate.report_lines.push(line);
+                    continue 'rows;
+                }
+                // The line is inside a quoted cell.
+                None if has_rows => continue 'rows,
+                _ => {}
+            }
+            if has_rows || candidate.is_certain {
+                break;
+            }
+        }
+        let is_header =
+            |header: &&Header| header.has_json_rows() || header.count_known_names(options) > 0;
+        let mut headers = Vec::from_iter(row.iter().filter(is_header));
+        headers.sort_by_cached_key(|header| header.compute_rank(options));
+        if let Some((&header, others)) =
+            headers.split_first().filter(|_| index < HEADER_SEARCH_ROWS)
+        {
+            let equal = others.iter().find(|other| {
+                other.compute_rank(options) == header.compute_rank(options)
+                    && other.record.cells != header.record.cells
+            });
+            candidates.push(Candidate {
+                header: header.clone(),
+                layout: CsvLayout::new(header, options.clone()),
+                other_delimiter: equal.map(|other| other.delimiter),
+                is_certain,
+                report_lines: Vec::new(),
+            });
+        }
+    }
+    candidates
 }
 
 fn has_delimiter(cell: &str) -> bool {
@@ -334,49 +251,26 @@ fn has_delimiter(cell: &str) -> bool {
     cell.trim().contains(is_delimiter)
 }
 
-fn list_delimiters(options: &ReadOptions) -> &[u8] {
-    (options.delimiter.as_ref()).map_or(&DELIMITERS[..], std::slice::from_ref)
-}
-
-/// Returns the records that have a recognized column name, under each delimiter, and are not data.
-fn list_candidates(prefix: &[u8], options: &Arc<ReadOptions>) -> Result<Vec<Header>, ImportError> {
-    let headers = list_delimiters(options).iter().flat_map(|&delimiter| {
-        (RecordReader::new(prefix, delimiter).into_records())
-            .take(HEADER_SEARCH_ROWS)
-            .map(move |record| Header { delimiter, record })
-    });
-    let mut candidates = Vec::<Header>::new();
-    'headers: for header in headers {
-        if header.has_json_rows() || header.count_known_names(options) > 0 {
-            for earlier in &candidates {
-                if earlier.has_data_row(&header, prefix, options)? {
-                    continue 'headers;
-                }
-            }
-            candidates.push(header);
-        }
-    }
-    Ok(candidates)
+/// Nearly every identifier has a digit or `@`, and few names of columns do.
+pub(super) fn has_data_character(text: &str) -> bool {
+    text.contains(|c: char| c.is_numeric() || c == '@')
 }
 
 /// Returns the implied header of a list with one identifier of the default type per line.
-fn infer_list_header(prefix: &[u8], options: &ReadOptions) -> Option<Header> {
-    let delimiters = list_delimiters(options);
-    // A first line without a digit or `@` may be the unknown name of a column.
-    let starts_with_identifier = |&delimiter: &u8| {
-        let first = RecordReader::new(prefix, delimiter).into_records().next();
-        first.is_some_and(|record| {
-            matches!(&record.cells[..], [cell]
-                if has_data_character(cell) && !NUMBERED_NAME.is_match(cell.trim()))
-        })
+fn infer_list_header(readings: &Readings, options: &ReadOptions) -> Option<Header> {
+    let first_row = readings.values().next()?;
+    let format = DeviceFormat::infer(readings.values().map(|row| row[0].record.get_text(0)));
+    // Any other first line may be the unknown name of a column.
+    let is_identifier = |reading: &Header| {
+        matches!(&reading.record.cells[..], [cell] if has_data_character(cell)
+            && (format.is_id(cell.trim()) || !cell.contains(char::is_alphabetic) || cell.trim().contains(' ')))
     };
-    (options.identifier_type.is_some() && delimiters.iter().all(starts_with_identifier)).then(
-        || Header {
-            delimiter: delimiters[0],
-            record: Record {
-                cells: vec![Field::Value.to_string()],
-                ..Record::default()
-            },
+    let is_list = options.identifier_type.is_some() && options.header_line.is_none();
+    (is_list && first_row.iter().all(is_identifier)).then(|| Header {
+        delimiter: first_row[0].delimiter,
+        record: Record {
+            cells: vec![Field::Value.to_string()],
+            ..Record::default()
         },
-    )
+    })
 }

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use super::{
     Field, FieldFilter, ReadOptions, Row, TextInput,
-    columns::{check_header, describe_column},
+    columns::describe_column,
     convert::RowValues,
+    csv_defects::Defect,
     csv_header::{Header, has_data_character},
-    csv_layout::{CsvLayout, Defect},
+    csv_layout::CsvLayout,
     csv_records::{Record, RecordReader},
+    device_format::is_name,
     json_rows::parse_json_row,
     rejected_rows::{is_rejection_file, strip_rejection},
     survey::SharedSurvey,
@@ -37,6 +39,8 @@ pub(super) struct CsvRows {
     next_record: Option<DataRecord>,
     /// The line of the previous record, if that may be a header without a known name.
     possible_header_line: Option<u64>,
+    /// The columns of which the survey needs more values.
+    sampled_columns: Vec<usize>,
 }
 
 impl CsvRows {
@@ -64,9 +68,8 @@ impl CsvRows {
         let mut layout = CsvLayout::new(&header, options.clone());
         let conventions = layout.infer_conventions(&samples);
         if !has_json_rows {
-            let fields: Vec<Field> = layout.fields.iter().flatten().copied().collect();
             (check_line_endings(&header.record, &samples))
-                .and_then(|()| check_header(&layout.header, &fields, options))
+                .and_then(|()| layout.check_header())
                 .and(conventions)
                 .map_err(|cause| ImportError::InvalidHeader { line, cause })?;
         }
@@ -77,6 +80,7 @@ impl CsvRows {
         };
         Ok(Self {
             records: RecordReader::new(input, header.delimiter),
+            sampled_columns: (0..layout.header.len()).collect(),
             layout,
             header_line: line,
             has_rejections,
@@ -116,8 +120,13 @@ impl CsvRows {
                     self.survey.lock().add_skipped_line(record.line);
                     continue;
                 }
-                self.check_unnamed_header(&record)?;
                 defect = self.layout.find_defect(&record);
+                let is_complete = record.cells.len() == self.layout.header.len()
+                    && record.list_filled_cells().nth(1).is_some();
+                if defect.is_none() || is_complete {
+                    self.sample_columns(&record);
+                }
+                self.check_unnamed_header(&record, defect.as_ref())?;
             }
             return Ok(Some(DataRecord {
                 record,
@@ -147,17 +156,32 @@ impl CsvRows {
         Ok(is_header)
     }
 
-    /// Fails if the previous record has only words, and `record` has its device in another column.
-    fn check_unnamed_header(&mut self, record: &Record) -> Result<(), ImportError> {
-        if let Some(second_line) = self.possible_header_line.take()
-            && self.layout.has_moved_device(record)
-        {
-            return Err(ImportError::HeadersDiffer {
-                first_line: self.header_line.max(1),
-                second_line,
-            });
+    fn sample_columns(&mut self, record: &Record) {
+        if !self.sampled_columns.is_empty() {
+            let (samples, header) = (&mut self.survey.lock().samples, &self.layout.header);
+            (self.sampled_columns)
+                .retain(|&index| samples.add_value(&header[index], record.get_text(index)));
         }
-        self.possible_header_line = self.layout.has_only_words(record).then_some(record.line);
+    }
+
+    /// Fails if `record` follows a row of only names, and nothing in it shows which header it is under.
+    fn check_unnamed_header(
+        &mut self,
+        record: &Record,
+        defect: Option<&Defect>,
+    ) -> Result<(), ImportError> {
+        let is_text = matches!(defect, Some(Defect::Text(_)));
+        if let Some(line) = self.possible_header_line.take()
+            && !matches!(defect, Some(Defect::Text(_) | Defect::Annotation(_)))
+            && !self.layout.has_valid_category(record)
+        {
+            return Err(ImportError::UnknownHeader { line });
+        }
+        let has_only_names = || {
+            record.list_filled_cells().count() >= self.layout.header.len().max(2)
+                && record.cells.iter().all(|cell| is_name(cell))
+        };
+        self.possible_header_line = (is_text && has_only_names()).then_some(record.line);
         Ok(())
     }
 
@@ -208,7 +232,7 @@ impl Iterator for CsvRows {
 
 fn add_defect(values: &mut RowValues, defect: Defect) {
     values.is_damaged = matches!(defect, Defect::Damage(_));
-    let (Defect::Damage(cause) | Defect::Words(cause) | Defect::Annotation(cause)) = defect;
+    let (Defect::Damage(cause) | Defect::Text(cause) | Defect::Annotation(cause)) = defect;
     values.defect = Some(cause);
 }
 

@@ -1,23 +1,24 @@
-//! Finds the rows of one file whose derived IDs depend on each other.
+//! The IDs of rows without a `report_id`.
 //!
-//! A derived ID hashes the forms of normalization version 1, and cannot change without counting
-//! saved rows twice. So aliases get one ID only where they are in one file.
+//! The ID is a hash of the canonical content. Releases up to 0.5.0 hashed the forms of normalization
+//! version 1, which differ for aliases and markers, and 0.5.0 also gave a row the ID of an alias in the
+//! same file. These *spelling IDs* are looked up before the upload, and nothing new is saved under one.
 
 use std::collections::{HashMap, HashSet};
 
+use nilhaven_api::{DERIVED_ID_PREFIX, ValidReport};
 use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules, is_missing_value};
 
 use super::{
-    Field, ParsedReport, ReadOptions, ReportReader, RowGroup,
-    convert::{Cell, derive_report_id},
+    Field, ParsedReport, ReadOptions, ReportReader, RowGroup, convert::Cell,
     split_reports::compute_hash,
 };
 use crate::ImportError;
 
 #[derive(Default)]
 pub(super) struct DerivedIds {
-    /// The ID of the first row with an alias, by the hash of its content.
-    alias_ids: HashMap<u64, String>,
+    /// The spelling IDs that differ from a report's ID, by the hash of that ID.
+    alias_ids: HashMap<u64, Vec<String>>,
     /// The hashes of the IDs that rows with a Java-form address have without that address.
     former_ids: HashSet<u64>,
     /// Those of `former_ids` that are the ID of another row.
@@ -35,10 +36,12 @@ impl DerivedIds {
         {
             self.former_ids
                 .extend(parsed.former_report_id.as_ref().map(compute_hash));
-            if let Some(content_id) = derive_content_id(&parsed)
-                && content_id != parsed.report.report_id
-            {
-                (self.alias_ids.entry(compute_hash(content_id))).or_insert(parsed.report.report_id);
+            for spelling_id in parsed.spelling_ids {
+                let ids =
+                    (self.alias_ids.entry(compute_hash(&parsed.report.report_id))).or_default();
+                if !ids.contains(&spelling_id) {
+                    ids.push(spelling_id);
+                }
             }
         }
     }
@@ -51,9 +54,14 @@ impl DerivedIds {
         let former_ids = std::mem::take(&mut self.former_ids);
         if !former_ids.is_empty() {
             for result in open_reader()? {
-                let id_hash = result?
-                    .ok()
-                    .map(|parsed| compute_hash(&parsed.report.report_id));
+                let id_hash = result?.ok().map(|parsed| {
+                    compute_hash(
+                        parsed
+                            .spelling_ids
+                            .first()
+                            .unwrap_or(&parsed.report.report_id),
+                    )
+                });
                 self.shared_ids
                     .extend(id_hash.filter(|hash| former_ids.contains(hash)));
             }
@@ -61,15 +69,20 @@ impl DerivedIds {
         Ok(())
     }
 
-    /// Adjusts `parsed`, whose ID is derived, to the other rows of its file.
+    /// Replaces the spelling ID of `parsed` with the ID of its content.
     pub fn adjust_report(&self, parsed: &mut ParsedReport) {
         parsed.is_former_id_shared = (parsed.former_report_id.as_ref())
             .is_some_and(|former_id| self.shared_ids.contains(&compute_hash(former_id)));
-        if !self.alias_ids.is_empty()
-            && let Some(content_id) = derive_content_id(parsed)
-            && let Some(report_id) = self.alias_ids.get(&compute_hash(content_id))
-        {
-            parsed.report.report_id.clone_from(report_id);
+        // The lookups for releases 0.3.0 and 0.4.0 compare with the spelling ID.
+        if parsed.former_report_id.is_some() || !parsed.misread_report_ids.is_empty() {
+            return;
+        }
+        let content_id = derive_report_id(&parsed.report, parsed.report.identifiers.clone());
+        let alias_ids = self.alias_ids.get(&compute_hash(&content_id));
+        if alias_ids.is_some() || content_id != parsed.report.report_id {
+            let own_id = std::mem::replace(&mut parsed.report.report_id, content_id);
+            let other_ids = alias_ids.into_iter().flatten().filter(|id| **id != own_id);
+            parsed.spelling_ids = [&own_id].into_iter().chain(other_ids).cloned().collect();
         }
     }
 }
@@ -89,40 +102,40 @@ fn may_affect_other_rows(Cell { field, text, .. }: &Cell) -> bool {
         is_missing_value(text)
             || form.resolve_alias().is_some()
             || form.resolve_device_form().is_some()
-            || select_lowest_form(&form) != form
     })
 }
 
-/// Returns an ID that is equal for all aliases, unless `parsed` lacks a cell or needs a lookup.
-fn derive_content_id(parsed: &ParsedReport) -> Option<String> {
-    let is_plain = parsed.dropped_cells.is_empty()
-        && parsed.former_report_id.is_none()
-        && parsed.misread_report_ids.is_empty();
-    let identifiers = parsed.report.identifiers.iter().map(select_lowest_form);
-    is_plain.then(|| derive_report_id(&parsed.report, identifiers.collect()))
-}
-
-/// Returns the lowest of the forms that the canonical `identifier` had in normalization version 2: upper
-/// case, and with a UDID's hyphen. It determines which row gives its ID to the others.
-fn select_lowest_form(identifier: &NormalizedIdentifier) -> NormalizedIdentifier {
-    if identifier.identifier_type() != IdentifierType::Device {
-        return identifier.clone();
+/// Hashes the canonical content, so that every spelling of a row gets the same ID in every file.
+/// The input is pinned by a test: changing it would count imported reports twice. If a canonical form
+/// changes, the ID under the previous form must become a spelling ID.
+pub(super) fn derive_report_id(
+    report: &ValidReport,
+    mut identifiers: Vec<NormalizedIdentifier>,
+) -> String {
+    identifiers.sort_unstable();
+    identifiers.dedup();
+    let mut hasher = blake3::Hasher::new_derive_key("nilhaven import report ID v1");
+    let numbers = [
+        report.confirmed_at_ms.to_string(),
+        report
+            .expires_at_ms
+            .map(|time| time.to_string())
+            .unwrap_or_default(),
+        report
+            .amount_minor
+            .map(|amount| amount.to_string())
+            .unwrap_or_default(),
+    ];
+    let texts = [
+        report.category.as_str(),
+        report.currency.as_deref().unwrap_or_default(),
+    ];
+    let parts = (numbers.iter().map(String::as_bytes))
+        .chain(texts.map(str::as_bytes))
+        .chain(identifiers.iter().map(NormalizedIdentifier::as_bytes));
+    for part in parts {
+        // No part contains a zero byte.
+        hasher.update(part).update(&[0]);
     }
-    let upper_case = identifier.value().to_ascii_uppercase();
-    let hyphenated =
-        (upper_case.split_at_checked(8)).map(|(chip_id, rest)| [chip_id, "-", rest].concat());
-    (hyphenated.into_iter().chain([upper_case]))
-        .filter_map(|value| {
-            Rules::Version1
-                .normalize(IdentifierType::Device, &value, None)
-                .ok()
-        })
-        .filter(|form| form.resolve_device_form().as_ref() == Some(identifier))
-        .filter(|form| {
-            Rules::Current
-                .normalize(IdentifierType::Device, form.value(), None)
-                .is_ok()
-                && form.resolve_alias().is_none()
-        })
-        .fold(identifier.clone(), Ord::min)
+    format!("{DERIVED_ID_PREFIX}{}", &hasher.finalize().to_hex()[..32])
 }

@@ -10,6 +10,7 @@ use nilhaven_identifier::{
 use super::{
     Field, ReadOptions,
     convert::{Cell, REBUILD_ADVICE, RowValues},
+    device_descriptions::is_device_description,
 };
 
 /// The number of significant digits that a spreadsheet keeps.
@@ -94,7 +95,7 @@ impl RowValues {
                 return Ok(());
             }
             if identifier_type == IdentifierType::Device {
-                cell.check_not_rounded()
+                self.check_device(cell, options)
                     .inspect_err(|_| identifiers.formerly_valid_count += 1)
                     .map_err(|cause| format!("device: {cause}"))?;
             } else if is_rounded_number(text) {
@@ -126,6 +127,15 @@ impl RowValues {
             })?;
         identifiers.valid.push(identifier);
         Ok(())
+    }
+
+    /// Applies the rules for devices that a file has, and the API does not.
+    fn check_device(&self, cell: &Cell, options: &ReadOptions) -> Result<(), String> {
+        match &options.device_pattern {
+            Some(pattern) if !pattern.0.is_match(&cell.text) => Err("the value does not match --device-pattern".to_owned()),
+            None if !self.has_export_header && is_device_description(&cell.text) => Err("the value names a build, model or browser, which many devices share; pass --device-pattern if it is an ID".to_owned()),
+            _ => cell.check_not_rounded(),
+        }
     }
 
     /// Checks the parts of a split account, and returns it once, for the account number's field.

@@ -22,6 +22,7 @@ use super::{
 use crate::{ImportError, export::is_exported_line};
 
 pub(super) const IDENTIFIERS_KEY: &str = "identifiers";
+const MAX_SAMPLE_DEPTH: usize = 3;
 
 /// A key with a complete string or integer, in a line that is not valid JSON.
 static ENTRY: LazyLock<Regex> = LazyLock::new(|| {
@@ -218,21 +219,46 @@ impl ObjectMapper<'_> {
                 Ok(())
             };
             self.survey.add_key(key, is_nested, is_ignored);
+            if !is_nested && (is_ignored || field.is_some()) {
+                self.sample_value(key, value, MAX_SAMPLE_DEPTH);
+            }
             values.defect = values.defect.or(result.err());
         }
         values.defect = values.defect.or(check_unique(&fields).err());
         values
     }
 
+    /// Adds the strings of `value` to the samples. Those of an object are named like `payee.iban`.
+    fn sample_value(&mut self, name: &str, value: &RawValue, depth: usize) {
+        let text = value.get();
+        match text.as_bytes()[0] {
+            b'{' | b'[' if depth == 0 => {}
+            b'{' => {
+                for (key, value) in
+                    serde_json::from_str(text).map_or(Vec::new(), |Object(entries)| entries)
+                {
+                    self.sample_value(&format!("{name}.{key}"), value, depth - 1);
+                }
+            }
+            b'[' => {
+                for value in serde_json::from_str::<Vec<&RawValue>>(text).unwrap_or_default() {
+                    self.sample_value(name, value, depth - 1);
+                }
+            }
+            _ => _ = self.survey.samples.add_value(name, text.trim_matches('"')),
+        }
+    }
+
     fn map_identifiers(&mut self, array: &RawValue, values: &mut RowValues) -> Result<(), String> {
         const CAUSE: &str = "identifiers: expected an array of objects with type and value";
         for element in serde_json::from_str::<Vec<Object>>(array.get()).or(Err(CAUSE))? {
-            let nested = self.map_object(&element, true);
-            match nested.defect {
-                Some(defect) => return Err(defect),
-                None if nested.get_value(Field::Value).is_none() => return Err(CAUSE.to_owned()),
-                None => values.nested.push(nested),
-            }
+            let mut nested = self.map_object(&element, true);
+            let cause = nested
+                .get_value(Field::Value)
+                .is_none()
+                .then(|| CAUSE.to_owned());
+            values.defect = values.defect.take().or(nested.defect.take()).or(cause);
+            values.nested.push(nested);
         }
         Ok(())
     }

@@ -2,20 +2,24 @@
 
 mod amount;
 mod category;
+mod column_choice;
 mod columns;
 mod convert;
+mod csv_defects;
 mod csv_header;
 mod csv_layout;
 mod csv_records;
 mod csv_rows;
-mod csv_shapes;
 mod date;
 mod derived_ids;
+mod device_descriptions;
+mod device_format;
 mod identifiers;
 mod json_rows;
 mod neighbors;
 mod options;
 mod rejected_rows;
+mod report_id;
 mod split_reports;
 mod survey;
 
@@ -39,6 +43,7 @@ pub use self::{
     category::{CategoryLabel, parse_category},
     columns::{ColumnMapping, Field},
     date::parse_timestamp,
+    device_format::DevicePattern,
     options::{DateOrder, DecimalSeparator, Format, ReadOptions},
     survey::SkippedRows,
 };
@@ -87,6 +92,9 @@ pub struct ParsedReport {
     pub report: ValidReport,
     /// Its invalid identifiers.
     pub dropped_cells: Vec<DroppedCell>,
+    /// The IDs that releases up to 0.5.0 derived from the spellings of this content in the file,
+    /// starting with the row's own. Empty if all equal the report's ID.
+    pub spelling_ids: Vec<String>,
     /// The derived ID under which release 0.3.0 saved the row with `skip_invalid`, if it differs.
     pub former_report_id: Option<String>,
     /// Whether `former_report_id` is also the ID of another row of the file.
@@ -162,6 +170,9 @@ impl ReportReader {
         derived_ids.find_shared_ids(|| open_reader(|_| true))?;
         reader.derived_ids = Arc::new(derived_ids);
         let survey = survey.lock();
+        if !reader.has_rejections {
+            (survey.samples.check_choices(&options)).map_err(ImportError::InvalidMapping)?;
+        }
         reader.has_id_key = survey.has_id_key(&options.columns);
         reader.skipped_rows = survey.skipped.clone();
         if let Some(keys) = survey.describe_keys(&options.columns) {

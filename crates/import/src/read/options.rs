@@ -6,7 +6,7 @@ use encoding_rs::Encoding;
 use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_api::{Category, IdentifierType};
 
-use super::{CategoryLabel, ColumnMapping};
+use super::{CategoryLabel, ColumnMapping, DevicePattern};
 
 /// The format of an input or export file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -58,6 +58,10 @@ pub struct ReadOptions {
     pub encoding: &'static Encoding,
     /// By default the one among comma, semicolon, tab and `|` that yields a header.
     pub delimiter: Option<u8>,
+    /// The line of the CSV header, from 1. All lines above it are skipped.
+    pub header_line: Option<u64>,
+    /// By default, a device that looks like text needs other evidence that its row is data.
+    pub device_pattern: Option<DevicePattern>,
     /// Columns or JSON keys that do not have their field's name.
     pub columns: Vec<ColumnMapping>,
     /// Values of the category column that do not have their category's name.
@@ -88,6 +92,8 @@ impl Default for ReadOptions {
             format: None,
             encoding: encoding_rs::UTF_8,
             delimiter: None,
+            header_line: None,
+            device_pattern: None,
             columns: Vec::new(),
             category_labels: Vec::new(),
             date_order: None,

@@ -8,6 +8,7 @@ use strsim::normalized_damerau_levenshtein;
 
 use super::{
     ColumnMapping, Field,
+    column_choice::ColumnSamples,
     columns::{check_mappings, describe_column, is_same_name, resolve_column},
     json_rows::IDENTIFIERS_KEY,
 };
@@ -32,6 +33,7 @@ pub struct SkippedRows {
 #[derive(Default)]
 pub(super) struct Survey {
     pub skipped: SkippedRows,
+    pub samples: ColumnSamples,
     keys: BTreeSet<String>,
     /// The ignored keys in the elements of `identifiers`.
     nested_keys: BTreeSet<String>,

@@ -1,7 +1,7 @@
 //! Import, backup and restore against an in-memory member.
 
 mod backup_levels;
-mod known_issues;
+mod former_readings;
 mod reruns;
 mod round_trips;
 mod staging;
@@ -116,6 +116,19 @@ async fn get_report(
     Err((status, Json(Problem::new(code, ""))))
 }
 
+async fn get_report_state(
+    State(member): State<SharedMember>,
+    uri: Uri,
+) -> Json<ReportStateResponse> {
+    let mut parameters = uri.query().unwrap().split('&');
+    let report_id = parameters.find_map(|text| text.strip_prefix("report_id="));
+    let state = (member.lock().reports.get(report_id.unwrap())).map(|report| match report {
+        Some(_) => ReportState::Live,
+        None => ReportState::Retracted,
+    });
+    Json(ReportStateResponse { state })
+}
+
 async fn retract_report(
     State(member): State<SharedMember>,
     UrlPath(report_id): UrlPath<String>,
@@ -215,6 +228,7 @@ async fn start_member() -> (Client, SharedMember) {
     let router = Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/loss-acceptances", post(accept_loss))
+        .route("/v1/report-state", get(get_report_state))
         .route("/v1/reports", get(list_reports))
         .route(
             "/v1/service-level-restores",

@@ -25,7 +25,6 @@ async fn the_rejection_of_a_row_that_release_0_4_saved_names_its_report() {
     let mut reports = insert_reports(&member, FORMER_REPORTS);
     // `Acc-12345678` is valid again, and its row keeps its ID.
     let valid_id = reports.remove(5).report_id;
-    member.lock().reports.remove(&valid_id);
     let mut content = FORMER_FILE.to_owned();
     // The second iteration imports the file of rejected rows.
     for _ in 0..2 {
@@ -135,7 +134,7 @@ async fn a_header_or_total_that_release_0_4_saved_counts_once_and_can_be_retract
     let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
     let reports = insert_reports(&member, include_str!("../data/labels-saved-by-0.4.0.jsonl"));
     let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
-    let content = "Case,Device\nref,fingerprint_v2\nc1,d-1\nGesamt,12\n";
+    let content = "Device\nfingerprint_v2\nd-1\n12\n";
     fs::write(&job.input_path, content).unwrap();
     let options = ReadOptions {
         category: Some(Category::Other),
@@ -183,8 +182,7 @@ async fn count_imported_reports(column: &str, files: &[&[&str]]) -> usize {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an alias counts twice")]
-async fn known_issue_an_alias_counts_beside_the_preferred_value() {
+async fn an_alias_and_the_preferred_value_count_once() {
     for (column, preferred, alias) in ALIASES {
         let sequences: [&[&[&str]]; 3] = [
             &[&[preferred, alias], &[alias, preferred]],
@@ -202,8 +200,7 @@ async fn known_issue_an_alias_counts_beside_the_preferred_value() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an alias counts twice")]
-async fn known_issue_reordered_aliases_count_twice() {
+async fn reordered_aliases_count_once() {
     let (first, second) = ("payee@ya.ru", "payee@yandex.com");
     let files: [&[&str]; 2] = [&[first, second], &[second, first]];
     assert_eq!(
@@ -214,8 +211,7 @@ async fn known_issue_reordered_aliases_count_twice() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "revives the report")]
-async fn known_issue_an_alias_revives_a_retracted_report() {
+async fn an_alias_does_not_revive_a_retracted_report() {
     for (column, preferred, alias) in ALIASES {
         let (client, member) = start_member().await;
         import_text(&client, format_file(column, &[preferred])).await;
@@ -231,11 +227,14 @@ async fn an_alias_keeps_the_id_of_release_0_4_with_any_token() {
     for forbids_reads in [false, true] {
         let (client, member) = start_member().await;
         // The output of release 0.4.0 for `import --dry-run` of the same files.
-        let expected = SharedMember::default();
-        insert_reports(
-            &expected,
+        let reports = insert_reports(
+            &member,
             include_str!("../data/aliases-saved-by-0.4.0.jsonl"),
         );
+        for report in reports.iter().skip(forbids_reads.into()).step_by(2) {
+            client.retract_report(&report.report_id).await.unwrap();
+        }
+        let expected = member.lock().reports.clone();
         for forbids_reads in [forbids_reads, !forbids_reads] {
             member.lock().forbids_reads = forbids_reads;
             for (column, _, alias) in ALIASES {
@@ -244,7 +243,36 @@ async fn an_alias_keeps_the_id_of_release_0_4_with_any_token() {
                     ""
                 );
             }
-            assert_eq!(member.lock().reports, expected.lock().reports);
+            assert_eq!(member.lock().reports, expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_file_with_aliases_that_an_earlier_release_imported_changes_nothing() {
+    // The outputs of those releases for `import --dry-run --skip-invalid` of the file.
+    for saved in [
+        include_str!("../data/spellings-saved-by-0.4.0.jsonl"),
+        include_str!("../data/spellings-saved-by-0.5.0.jsonl"),
+    ] {
+        let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+        let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+        fs::write(&job.input_path, include_str!("../data/spellings.csv")).unwrap();
+        insert_reports(&member, saved);
+        // The second iteration finds every report retracted.
+        for _ in 0..2 {
+            let expected = member.lock().reports.clone();
+            let options = ReadOptions {
+                skip_invalid: true,
+                ..ReadOptions::default()
+            };
+            let reader = ReportReader::open(&job.input_path, options).unwrap();
+            let summary = import_file(&client, reader, &job, |_, _, _| {})
+                .await
+                .unwrap();
+            assert_eq!(summary.first_rejections, []);
+            assert_eq!(member.lock().reports, expected);
+            (member.lock().reports.values_mut()).for_each(|report| *report = None);
         }
     }
 }

@@ -367,8 +367,7 @@ async fn a_row_that_the_node_refuses_does_not_stop_the_import() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "one case counts twice")]
-async fn known_issue_aliases_in_two_files_without_ids_count_separately() {
+async fn aliases_in_two_files_without_ids_count_once() {
     let (client, member) = start_member().await;
     for email in ["payee@ya.ru", "payee@yandex.ru"] {
         let content = format!("email,category,confirmed_at\n{email},other,2024-01-05\n");
@@ -482,8 +481,7 @@ async fn rows_that_differ_only_in_a_marker_of_a_missing_device_count_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the row counts twice")]
-async fn known_issue_markers_of_a_missing_device_in_two_files_count_separately() {
+async fn markers_of_a_missing_device_in_two_files_count_once() {
     let (client, member) = start_member().await;
     for cell in ["", "<NA>"] {
         let row = format!("a@example.com,{cell},other,2024-01-05");

@@ -10,9 +10,9 @@ use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_client::Client;
 use nilhaven_client::api::{Category, IdentifierType, ReportRequest};
 use nilhaven_import::{
-    CategoryLabel, ColumnMapping, DEFAULT_CONCURRENCY, DateOrder, DecimalSeparator, Format,
-    ImportJob, ImportSummary, OutcomeCounts, ReadOptions, ReportReader, SkippedRows, import_file,
-    parse_category, parse_timestamp,
+    CategoryLabel, ColumnMapping, DEFAULT_CONCURRENCY, DateOrder, DecimalSeparator, DevicePattern,
+    Format, ImportJob, ImportSummary, OutcomeCounts, ReadOptions, ReportReader, SkippedRows,
+    import_file, parse_category, parse_timestamp,
 };
 use serde::Serialize;
 
@@ -78,6 +78,12 @@ struct InputArgs {
     /// CSV delimiter. [default: whichever of comma, semicolon, tab and | yields a header]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     delimiter: Option<u8>,
+    /// Line of the CSV header, if several rows may be it. The lines above it are skipped.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    header_line: Option<u64>,
+    /// Regular expression that every device ID matches in full, for IDs that look like words or counts.
+    #[arg(long, value_name = "REGEX")]
+    device_pattern: Option<DevicePattern>,
     /// How to read a date such as 01/02/2024, which is otherwise rejected.
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
@@ -135,6 +141,8 @@ impl TryFrom<InputArgs> for ReadOptions {
             format: args.format,
             encoding: args.encoding,
             delimiter: args.delimiter,
+            header_line: args.header_line,
+            device_pattern: args.device_pattern,
             columns: args.columns,
             category_labels: args.category_labels,
             date_order: args.date_order,

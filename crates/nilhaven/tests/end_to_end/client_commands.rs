@@ -239,6 +239,33 @@ fn ids_and_devices_that_resemble_identifier_arguments_stay_usable() {
 }
 
 #[test]
+fn a_statement_is_imported_only_after_a_choice_and_its_aliases_count_once() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [reporter, querier, _] = create_clis(&cluster, &directory);
+    let token = reporter.run_for_json("token create loader --scope submit");
+    let import = "import statement.csv --category other --confirmed-at 2024-01-05 --json";
+    for (email, outcome) in [
+        ("payee@ya.ru", "created"),
+        ("payee@yandex.com", "duplicates"),
+    ] {
+        let content = format!(
+            "IBAN,Counterparty IBAN,Email\nDE89370400440532013000,NL91ABNA0417164300,{email}\n"
+        );
+        fs::write(directory.join("statement.csv"), content).unwrap();
+        reporter.assert_failure(import, "--column iban=\"Counterparty IBAN\"");
+        let output = (reporter.build_command(import))
+            .args(["--column", "iban=Counterparty IBAN"])
+            .env("NILHAVEN_TOKEN", token["token"].as_str().unwrap())
+            .output()
+            .unwrap();
+        let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(summary[outcome], 1, "{output:?}");
+    }
+    querier.wait_for_score("iban:NL91ABNA0417164300", 1);
+    querier.wait_for_score("iban:DE89370400440532013000", 0);
+}
+
+#[test]
 fn reports_pass_through_pipes() {
     let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
     let [source, importer, restorer] = create_clis(&cluster, &directory);

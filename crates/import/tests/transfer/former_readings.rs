@@ -1,4 +1,4 @@
-//! Open bugs of reruns after an upgrade. Each test asserts the correct result, and is expected to fail.
+//! Reruns of rows that release 0.4.0 saved, and that are invalid now.
 
 use super::*;
 
@@ -27,8 +27,7 @@ async fn list_causes_without_report_id(content: &str, saved_report: &str) -> Vec
 }
 
 #[tokio::test]
-#[should_panic(expected = "other content is already saved")]
-async fn known_issue_a_rerun_with_skip_invalid_conflicts_with_a_saved_placeholder() {
+async fn a_rerun_with_skip_invalid_accepts_a_saved_placeholder() {
     let content = "email,device\npayee@example.com,pending\n";
     let saved_report = r#"{"report_id":"import-733f8408f1957ca2da2c3adaf0a1aad0",
         "identifiers":[{"type":"email","value":"payee@example.com"},{"type":"device","value":"pending"}],
@@ -38,8 +37,7 @@ async fn known_issue_a_rerun_with_skip_invalid_conflicts_with_a_saved_placeholde
 }
 
 #[tokio::test]
-#[should_panic(expected = "no report_id in [\"amount")]
-async fn known_issue_the_rejection_of_an_ambiguous_amount_names_no_report() {
+async fn the_rejection_of_an_ambiguous_amount_names_its_report() {
     let content = "email,amount,currency\npayee@example.com,\"12,346\",EUR\n";
     let saved_report = r#"{"report_id":"import-dc5b8d5ad9b1e4585f62bef4d126414a",
         "identifiers":[{"type":"email","value":"payee@example.com"}],

@@ -1,0 +1,66 @@
+//! Recognizes builds, models and browsers. Many devices share each, so one report would flag them all.
+
+use std::sync::LazyLock;
+
+use regex::Regex;
+
+/// No rule takes a hyphen or an underscore before a number, because `iphone-17` is an ordinary ID.
+const DESCRIPTION_PATTERN: &str = r"(?x-u)^(?:
+    # Android build IDs and fingerprints, and Samsung and Xiaomi firmware.
+      (?:Build/)? (?i:[a-z][a-z0-9]{3}) \.[12][0-9][01][0-9][0-3][0-9]\.[0-9]{3} (?:\.\w+)* (?:\ [a-z]+-keys)?
+    | (?:Build/)? (?:IMM|JDQ|JZO|KOT|KTU|LMY|LRX|MMB|MOB|MRA|N2G|NMF|NRD) [0-9]{2}[A-Z] (?:\.\w+)?
+    | [[:print:]]+ :(?:user|userdebug|eng)/(?:release|test|dev)-keys
+    | [AFGMNS][0-9]{3}[A-Z]{1,2}XX[US][0-9A-Z][A-Z]{3}[0-9A-Z]
+    | (?:V|OS)[0-9]{1,3}(?:\.[0-9]{1,2}){3}\.[A-Z]{7}
+    # Versions, Windows builds, and the Apple builds that are not hexadecimal.
+    | v?[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{1,2} (?:\ \(\w+\))? | (?:6\.[123]|10\.0)\.[0-9]{4,5}(?:\.[0-9]{1,5})?
+    | [12][0-9][GH][0-9]{2,3}
+    # Model codes.
+    | (?i: (?:samsung[\ -])? (?:SM-[AFGJMNSTX][0-9]{3}(?:[a-z][a-z0-9]?)? | GT-[INPS][0-9]{4}[a-z]?) (?:/DS)?
+         | (?:iPhone|iPad|iPod|Watch|i?Mac[a-z]*) [0-9]{1,2},[0-9]{1,2} )
+    | (?:CPH|RMX)[0-9]{4} | XT[0-9]{4}-[0-9] | M[12][0-9]{3}[A-Z][0-9]{1,2}[A-Z]{1,3} | [A-Z]{3}-(?:LX[0-9]|AL[0-9]0|L[0-9]9)[A-Z]?
+    # A product, then only words, versions and short model numbers.
+    | (?i: (?:(?:mobile|google|microsoft|mozilla|apple)\ )?
+           (?: android|ios|ipados|windows|mac\ ?os|linux|ubuntu|chrome(?:book|\ ?os)?|chromium|firefox|safari|edge|opera|brave|internet\ explorer
+             | apple|iphone|ipad|i?mac|macbook|macintosh|pixel|nexus|samsung|galaxy|xiaomi|redmi|poco|huawei|honor|oneplus|oppo|vivo|realme|moto|motorola|nokia|xperia )
+           (?: \ (?:[a-z]{1,7} | [a-z]?[0-9]{1,2}[a-z]?\+? | 1[0-9]{2} | /) | [\ /][0-9]{1,3}(?:\.[0-9]+)+ )* )
+    | (?i: (?:iphone1[0-9]|pixel[6-9]a?) (?:pro|plus|mini|max|xl)+ ) | iPhone1[0-9] | Pixel[2-9]a?
+    # A kind of device or channel.
+    | (?i: (?:(?:mobile|desktop|tablet|laptop|smartphone|phone|computer|pc|web|browser|app|online|banking|android|ios|iphone|ipad|windows|mac|chrome|safari|firefox)[\ _-]?){1,3} )
+)$";
+
+static DESCRIPTION: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(DESCRIPTION_PATTERN).expect("the pattern is valid"));
+
+/// Returns whether `text` names a build, a model, a browser, an operating system or a kind of device.
+pub(super) fn is_device_description(text: &str) -> bool {
+    // Nearly every ID takes this path.
+    let is_hexadecimal = (text.bytes()).all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
+    !is_hexadecimal && DESCRIPTION.is_match(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn builds_models_and_browsers_are_descriptions() {
+        let values = "UP1A.231005.007|TP1A.220624.014.G991BXXU5CVK1|QKQ1.190828.002 test-keys|Build/OPM1.171019.011|NRD90M\
+            |google/oriole/oriole:14/UP1A.231005.007/10754064:user/release-keys|G991BXXU5CVK1|V14.0.4.0.TKXEUXM\
+            |17.2.1|10.0.19045|10.0.22631.3007|20G75|SM-G991B|samsung SM-A525F/DS|iPhone14,2|MacBookPro18,1|CPH2451|M2101K6G|VOG-L29\
+            |Firefox|Mobile Safari|Chrome 120|Chrome/120.0.6099.71|Android App|iOS 17.2|Windows 10|iPhone 13 Pro Max|Pixel 7a|Pixel7\
+            |Galaxy S21 Ultra|Redmi Note 12|Desktop|mobile app|MOBILE_WEB|android-app";
+        for value in values.split('|') {
+            assert!(is_device_description(value), "{value}");
+        }
+    }
+
+    #[test]
+    fn an_id_that_contains_a_product_name_is_accepted() {
+        let values = "iphone-17|android_7f3a9c21|mobile-1|DESKTOP-QKRTMVB|Galaxy Tab R58M123ABCD|SM-G991B:7f3a9c21d04e68b5\
+            |UP1A.231005.007/7f3a9c21d04e68b5|pc7|web 4711|R58M123ABCD|GA1.2.1234567890.1700000000";
+        for value in values.split('|') {
+            assert!(!is_device_description(value), "{value}");
+        }
+    }
+}

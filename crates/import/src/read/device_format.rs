@@ -1,0 +1,147 @@
+//! Tells device IDs from the text of headers, totals, footers and names, which is a valid device too.
+
+use std::{
+    collections::{HashMap, HashSet},
+    str::FromStr,
+    sync::LazyLock,
+};
+
+use nilhaven_identifier::{IdentifierType, normalize};
+use regex::Regex;
+
+/// Shorter words have the length of an ID by chance.
+const MIN_RANDOM_ID_BYTES: usize = 6;
+/// Shorter numbers are usually counts.
+const MIN_NUMBER_DIGITS: usize = 4;
+
+/// Letters, with joining punctuation and a version: `Gerät`, `O'Neil`, `fingerprint_v2`.
+static WORD: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"^\pL([\pL\pM]|[-_./'’]\pL)*([0-9]{1,2}|256|512)?$"));
+/// A count or a sum.
+static QUANTITY: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(r"^(0|[1-9][0-9]{0,6}|[0-9]{1,3}([.,'’][0-9]{3}){1,2})([.,][0-9]{1,2})?$")
+});
+/// A date, a time or both, with separators.
+pub(super) static DATE: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"^(([0-9]{4}|[0-9]{1,2})[-/.][0-9]{1,2}[-/.][0-9]{1,4}|[0-9]{1,2}:[0-9]{2})([T :][0-9:.Z +-]*)?$",
+    )
+});
+
+pub(super) fn compile_pattern(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the pattern is valid")
+}
+
+/// A regular expression that every device ID of a file matches in full.
+#[derive(Clone, Debug)]
+pub struct DevicePattern(pub(super) Regex);
+
+impl FromStr for DevicePattern {
+    type Err = regex::Error;
+
+    fn from_str(pattern: &str) -> Result<Self, Self::Err> {
+        Regex::new(&format!("^(?:{pattern})$")).map(Self)
+    }
+}
+
+/// The formats of a file's devices. They identify the IDs that also have the form of text.
+#[derive(Default)]
+pub(super) struct DeviceFormat {
+    /// The results of [`find_series`] that two different devices share, or that the only one has.
+    series: HashSet<String>,
+    /// The results of [`get_layout`] for the IDs. A random ID can lack digits.
+    id_layouts: HashSet<String>,
+}
+
+impl DeviceFormat {
+    pub fn infer<'a>(devices: impl Iterator<Item = &'a str>) -> Self {
+        let mut devices = devices.peekable();
+        // A total is never the first row.
+        let first_number = devices
+            .peek()
+            .filter(|device| device.parse::<u64>().is_ok());
+        let first_series = first_number.and_then(|device| find_series(device));
+        let devices = HashSet::<&str>::from_iter(devices);
+        let mut counts = HashMap::<String, usize>::new();
+        for series in devices.iter().filter_map(|device| find_series(device)) {
+            *counts.entry(series).or_default() += 1;
+        }
+        counts.retain(|_, count| *count >= devices.len().min(2));
+        let ids = devices.iter().filter(|device| !is_text(device));
+        Self {
+            series: counts.into_keys().chain(first_series).collect(),
+            id_layouts: ids.map(|id| get_layout(id)).collect(),
+        }
+    }
+
+    pub fn is_id(&self, device: &str) -> bool {
+        !is_text(device)
+            || find_series(device).is_some_and(|series| self.series.contains(&series))
+            || device.len() >= MIN_RANDOM_ID_BYTES
+                && self.id_layouts.contains(&get_layout(device))
+                && WORD.is_match(device)
+                && !is_capitalized(device)
+    }
+}
+
+/// Keeps only the length and the punctuation of `device`.
+fn get_layout(device: &str) -> String {
+    device.replace(|c: char| c.is_ascii_alphanumeric(), "0")
+}
+
+/// Returns what the IDs of one series share: the `dev` of `dev1`, the `fp_` of `fp_qa`, or a number's length.
+fn find_series(device: &str) -> Option<String> {
+    if device.len() >= MIN_NUMBER_DIGITS && device.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Some(device.len().to_string());
+    }
+    let end = device.find(|c: char| c == '_' || c == '-' || c.is_ascii_digit())?;
+    let is_double_name = device.split(['-', '_']).all(is_capitalized);
+    (end > 0 && !is_double_name && !device.contains(char::is_whitespace))
+        .then(|| device[..end].to_owned())
+}
+
+/// Returns whether `cell` has only words, quantities and dates.
+pub(super) fn is_text(cell: &str) -> bool {
+    split_terms(cell).all(|term| is_word(term) || QUANTITY.is_match(term) || DATE.is_match(term))
+        // An IMEI or a MAC address loses its spaces.
+        && !(cell.trim().contains(' ')
+            && normalize(IdentifierType::Device, cell, None).is_ok_and(|id| !id.value().contains(' ')))
+}
+
+/// Returns whether `cell` has only words, like the name of a column.
+pub(super) fn is_name(cell: &str) -> bool {
+    split_terms(cell).all(is_word)
+}
+
+fn is_word(term: &str) -> bool {
+    let is_host_name = || {
+        term.contains('-')
+            && !(term.contains(char::is_lowercase) && term.contains(char::is_uppercase))
+    };
+    WORD.is_match(term) && !(term.is_ascii() && (is_host_name() || has_random_letters(term)))
+}
+
+/// Recognizes `FVFXCDJHJCLF`, `aKoeRuiTaZ` and `deadbeef`.
+fn has_random_letters(term: &str) -> bool {
+    let bytes = term.as_bytes();
+    let is_consonant = |byte: &u8| byte.is_ascii_alphabetic() && !b"aeiouyAEIOUY".contains(byte);
+    let is_case_change =
+        |pair: &&[u8]| pair[0].is_ascii_lowercase() && pair[1].is_ascii_uppercase();
+    // German compounds have long runs of consonants.
+    let is_compound = || term.to_ascii_lowercase().contains("sch");
+    bytes.windows(6).any(|run| run.iter().all(is_consonant)) && !is_compound()
+        || bytes.windows(2).filter(is_case_change).count() >= 3
+        || bytes.len() >= 8 && bytes.iter().all(u8::is_ascii_hexdigit)
+}
+
+fn is_capitalized(word: &str) -> bool {
+    let mut letters = word.chars();
+    letters.next().is_some_and(char::is_uppercase) && letters.all(char::is_lowercase)
+}
+
+/// Returns the words and numbers of `cell`, without the punctuation and symbols around them.
+fn split_terms(cell: &str) -> impl Iterator<Item = &str> {
+    (cell.split_whitespace())
+        .map(|term| term.trim_matches(|c: char| !c.is_alphanumeric()))
+        .filter(|term| !term.is_empty())
+}
