@@ -73,3 +73,31 @@ The masks' second half and c were already computed and discarded, so they take n
 | a live member's answer, a stored sum, a share | 4 bytes | 8 |
 | a cover | 284 bytes | 596 |
 | covers that do not decode | 3.1 per million | 6.2 |
+| a live member's unsealing, encoding and masks | 28 to 40 ns | 44 to 48 |
+| an acceptor's mask shares for 36 members | 425 to 553 ns | 405 to 462 |
+| its shares of 0 | one, of 80 to 130 ns | two |
+| a table holder | 124 to 164 ns | 206 to 302 |
+| a key holder | 110 to 148 ns | 213 to 282 |
+| the coordinator, for each cover | 255 to 363 ns | 536 to 610 |
+
+Times are the medians of three alternating runs of `--bench operations` (50 labels) and `--example measure_standby 4` (138 tokens, fewer batches), at a load average
+of about 80 on 32 cores. Both commits precede the tables' day columns.
+
+### Near capacity
+
+The larger covers failed `a_high_load_does_not_congest_the_network`. In the simulated `near-capacity` load, 59% of the covers were *early*: started while a second node of their owner was
+still on time. Each row is the mean of groups of six seeds, and has one change. Single groups differ by up to 0.03 and more, so only the second row's loss is certain.
+
+| | verdicts, seeds 0 to 23 | complete | verdicts, seeds 24 to 59 | complete |
+|---|---|---|---|---|
+| before flags | 0.996 | 0.962 | 0.987 | 0.957 |
+| with flags | 0.983 | 0.937 | 0.947 | 0.938 |
+| early covers 10 ms later | 0.993 | 0.952 | | |
+| early covers limited to 0.1, 1 or 2 MB/s | 0.993, 0.996, 0.993 | 0.920, 0.927, 0.941 | | |
+| the first two limits, lifted after 25 ms | 0.989, 0.988 | 0.931, 0.934 | | |
+| none while the median member's delay is 20 ms | 0.993 | 0.956 | | |
+| **the same from 12 ms** | 0.996 | 0.963 | 0.986 | 0.953 |
+| the same from 8 ms | | | 0.989 | 0.946 |
+
+The first guess, the hedge budget, was wrong: on seeds 0 to 5, doubling it gave 0.965, and halving it 0.987 with 0.86 complete. 12 ms was chosen on the first seeds and checked on the others.
+At 17,000 queries/s it leaves 0.993 of the verdicts complete, as without it. The test's limit of 0.995 is above the mean over 60 seeds, before flags too, so any change of bytes can fail it.
