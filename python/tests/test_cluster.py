@@ -14,6 +14,7 @@ from nilhaven import (
     AsyncClient,
     Client,
     Identifier,
+    LevelChange,
     ProblemError,
     Refusal,
     Report,
@@ -75,6 +76,34 @@ def assert_problem(code, call, *arguments, **keywords):
         call(*arguments, **keywords)
     assert raised.value.code == code
     return raised.value
+
+
+def test_a_report_and_its_level_change_by_revision(cluster):
+    reporter, querier = connect(cluster, 0), connect(cluster, 2)
+    mule = Identifier("email", "mule@bank.org")
+    victim = Identifier("email", "victim@bank.org", role="victim")
+    report = Report("case 8/1", [mule], "mule_account", CONFIRMED_AT, level=2)
+    amended = replace(report, identifiers=[mule, victim])
+    applied = ("amended", "duplicate")
+
+    reporter.save_report(report)
+    assert reporter.amend_report(amended, 2) in applied
+    assert [(saved.report, saved.revision) for saved in reporter.search_reports(victim)] == [
+        (amended, 2)
+    ]
+    assert reporter.change_level(LevelChange(report.report_id, 3, None)) in applied
+    outcomes = reporter.change_levels(
+        [LevelChange(report.report_id, 4, 3), LevelChange("case 8/2", 2, 1)]
+    )
+    assert outcomes[0] in applied
+    assert outcomes[1] == "not_found"
+    assert_problem("report_id_conflict", reporter.amend_report, amended, 2)
+    wait_until(
+        lambda: [
+            entry.score_sum for entry in getattr(querier.query([mule, victim]), "identifiers", ())
+        ],
+        lambda sums: sums == [3, 0],
+    )
 
 
 def test_a_report_counts_at_another_member_until_it_is_retracted(cluster):

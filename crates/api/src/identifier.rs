@@ -19,6 +19,20 @@ pub struct Identifier {
     /// ISO 3166-1 alpha-2 code of a phone number in national format.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub country: Option<String>,
+    /// Only the identifiers of a [`crate::ReportRequest`] send it.
+    #[serde(skip)]
+    pub role: Role,
+}
+
+/// The part that a reported identifier has in the fraud.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// The report flags the identifier.
+    #[default]
+    Suspect,
+    /// The identifier is stored and searchable, and flags nothing.
+    Victim,
 }
 
 impl Identifier {
@@ -28,7 +42,14 @@ impl Identifier {
             identifier_type,
             value: value.into(),
             country: None,
+            role: Role::Suspect,
         }
+    }
+
+    /// Returns the identifier with `role`.
+    #[must_use]
+    pub fn with_role(self, role: Role) -> Self {
+        Self { role, ..self }
     }
 }
 

@@ -34,7 +34,7 @@ pub use explanation::{QueryAttempt, QueryExplanation};
 pub use fault::{Fault, FaultCause};
 pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};
 pub use identifier::{
-    Identifier, check_identifier_count, normalize_identifier, normalize_identifiers,
+    Identifier, Role, check_identifier_count, normalize_identifier, normalize_identifiers,
 };
 pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
 pub use nilhaven_manifest::Verdict;

@@ -1,6 +1,7 @@
 //! Bodies of the `/v1/reports` routes, and the validation of a report.
 
 mod expiry;
+mod roles;
 
 use std::str::FromStr;
 
@@ -14,7 +15,7 @@ use crate::revision::{
     FIRST_REVISION, deserialize_revision, get_first_revision, is_first_revision, validate_level,
     validate_revision,
 };
-use crate::{FieldError, Identifier, normalize_identifiers};
+use crate::{FieldError, Identifier, Role, normalize_identifiers};
 
 /// The kind of fraud. The order of the variants is part of the disk format: only append.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -102,6 +103,7 @@ pub struct ReportRequest {
     /// The client's own reference, unique within the member. Retries must repeat it.
     pub report_id: String,
     /// The identifiers involved in the fraud.
+    #[serde(with = "roles")]
     pub identifiers: Vec<Identifier>,
     /// The kind of fraud.
     pub category: Category,
@@ -134,7 +136,7 @@ pub struct ReportRequest {
 pub struct ValidReport {
     /// The client's own reference.
     pub report_id: String,
-    /// Sorted by their bytes, without duplicates.
+    /// The identifiers that the report flags, sorted by their bytes, without duplicates.
     pub identifiers: Vec<NormalizedIdentifier>,
     /// The kind of fraud.
     pub category: Category,
@@ -162,11 +164,17 @@ impl ReportRequest {
 
     /// Like [`Self::validate`], with the identifiers normalized under `rules`.
     pub fn validate_under(&self, rules: Rules) -> Result<ValidReport, FieldError> {
-        self.validate_with(normalize_identifiers(
-            &self.identifiers,
-            MAX_REPORT_IDENTIFIERS,
-            rules,
-        )?)
+        let normalized = normalize_identifiers(&self.identifiers, MAX_REPORT_IDENTIFIERS, rules)?;
+        let (mut suspects, mut victims) = (Vec::new(), Vec::new());
+        for (identifier, normalized) in self.identifiers.iter().zip(normalized) {
+            match identifier.role {
+                Role::Suspect => suspects.push(normalized),
+                Role::Victim => victims.push(normalized),
+            }
+        }
+        let mut report = self.validate_with(suspects)?;
+        report.set_victims(victims)?;
+        Ok(report)
     }
 
     /// Like [`Self::validate`], with `identifiers` instead of the request's. Their count is unchecked.
@@ -223,6 +231,31 @@ impl ReportRequest {
 }
 
 impl ValidReport {
+    /// Sorts and sets `victims`. Fails if the report flags one of them.
+    pub fn set_victims(
+        &mut self,
+        mut victims: Vec<NormalizedIdentifier>,
+    ) -> Result<(), FieldError> {
+        if victims
+            .iter()
+            .any(|victim| self.identifiers.contains(victim))
+        {
+            return Err(FieldError::new(
+                "identifiers",
+                "one identifier occurs both with and without the role victim",
+            ));
+        }
+        victims.sort_unstable_by(|left, right| left.as_bytes().cmp(right.as_bytes()));
+        victims.dedup();
+        self.victims = victims;
+        Ok(())
+    }
+
+    /// Returns the flagged identifiers, and then the victims'.
+    pub fn iter_all_identifiers(&self) -> impl Iterator<Item = &NormalizedIdentifier> {
+        self.identifiers.iter().chain(&self.victims)
+    }
+
     /// Rejects a `confirmed_at` that is too far after `now_unix_ms` for clock skew or a wrong time
     /// zone to explain. Such a report would count as the newest one until that date.
     ///
@@ -243,11 +276,22 @@ impl From<ValidReport> for ReportRequest {
     fn from(report: ValidReport) -> Self {
         // `validate` only produces times within the range of `Timestamp`.
         let to_timestamp = |unix_ms| Timestamp::from_millisecond(unix_ms).unwrap_or(Timestamp::MAX);
-        let identifiers = report.identifiers.iter();
+        let suspects = report
+            .identifiers
+            .iter()
+            .map(|identifier| (identifier, Role::Suspect));
+        let victims = report
+            .victims
+            .iter()
+            .map(|identifier| (identifier, Role::Victim));
         Self {
             report_id: report.report_id,
-            identifiers: identifiers
-                .map(|identifier| Identifier::new(identifier.identifier_type(), identifier.value()))
+            identifiers: suspects
+                .chain(victims)
+                .map(|(identifier, role)| {
+                    Identifier::new(identifier.identifier_type(), identifier.value())
+                        .with_role(role)
+                })
                 .collect(),
             category: report.category,
             confirmed_at: to_timestamp(report.confirmed_at_ms),
@@ -381,7 +425,8 @@ pub struct ReportRecord {
     pub report: ReportRequest,
     /// Whether the report counts.
     pub state: ReportState,
-    /// The token of each identifier, in hex. A scoring service finds its own records by them.
+    /// The token of each identifier but the victims', which come last, in hex. A scoring service finds
+    /// its own records by them.
     #[serde(default)]
     pub tokens: Vec<String>,
     /// The scoring service's last level for each of `tokens`, or 0. Empty if it has given none.

@@ -1,7 +1,7 @@
 //! The calls that change a saved report by revision.
 
 use nilhaven_api::{
-    LevelBatchRequest, LevelChange, LevelRequest, ReportBatchResponse, ReportReceipt,
+    LevelBatchRequest, LevelChange, LevelRequest, ReportBatchResponse, ReportReceipt, ReportRequest,
 };
 use reqwest::Method;
 
@@ -9,6 +9,13 @@ use crate::request::Request;
 use crate::{Client, ClientError};
 
 impl Client {
+    /// Replaces a saved report with `report`, whose `revision` must exceed the saved one. An outdated
+    /// revision or a retracted ID is the problem `report_id_conflict`.
+    pub async fn amend_report(&self, report: &ReportRequest) -> Result<ReportReceipt, ClientError> {
+        self.execute(Request::for_report_id(Method::PUT, &report.report_id)?.with_json(report))
+            .await
+    }
+
     /// Changes one report's own level. An outdated revision or a retracted ID is the problem
     /// `report_id_conflict`.
     pub async fn change_level(&self, change: &LevelChange) -> Result<ReportReceipt, ClientError> {

@@ -55,8 +55,9 @@ export async function normalizeIdentifiers(identifiers) {
   return (await callApi("POST", "/v1/normalizations", { body: { identifiers } })).identifiers;
 }
 
-export function createIdentifierText({ type, value }) {
-  return createElement("p", "", `${formatName(type)} `, createElement("code", "", value));
+export function createIdentifierText({ type, value, role }) {
+  const label = `${formatName(type)}${role === "victim" ? " of a victim" : ""} `;
+  return createElement("p", "", label, createElement("code", "", value));
 }
 
 export function readIdentifiers(form) {

@@ -27,6 +27,7 @@ function createReportDetails(report) {
     report.confirmed_at && `confirmed ${formatTime(report.confirmed_at)}`,
     report.expires_at && `expires ${formatTime(report.expires_at)}`,
     report.currency && `loss ${formatAmount(report)}`,
+    report.level && `level ${report.level}`,
   ];
   const summary = createElement("p", "note", facts.filter(Boolean).join(" · "));
   return createElement("div", "", ...report.identifiers.map(createIdentifierText), summary);

@@ -161,6 +161,14 @@ pub trait MemberBackend: NodeBackend {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
 
+    /// Replaces a saved report with its higher revision `report`, durably.
+    fn amend_report(
+        &self,
+        _report: ValidReport,
+    ) -> impl Future<Output = Result<ReportOutcome, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
     /// Changes reports' own levels durably, and returns one outcome for each change.
     fn change_levels(
         &self,

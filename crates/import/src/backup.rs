@@ -353,6 +353,9 @@ pub(crate) fn parse_entries(lines: &[Line]) -> Result<Entries, ImportError> {
 
 /// After a rollback, release 0.4.0 exports the added forms of a device as if they were reported.
 fn validate_report(report: &ReportRequest) -> Result<ValidReport, FieldError> {
+    if report.identifiers.len() <= MAX_REPORT_IDENTIFIERS {
+        return report.validate_under(Rules::Stored);
+    }
     let mut identifiers =
         normalize_identifiers(&report.identifiers, MAX_EXPORTED_IDENTIFIERS, Rules::Stored)?;
     if identifiers.len() > MAX_REPORT_IDENTIFIERS {

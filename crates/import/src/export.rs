@@ -4,7 +4,7 @@ use std::{io::Write, pin::pin};
 
 use futures::{Stream, TryStreamExt};
 use nilhaven_api::{
-    FIRST_REVISION, ReportPage, ReportRequest, ReportState, limits::MAX_PAGE_REPORTS,
+    FIRST_REVISION, ReportPage, ReportRequest, ReportState, Role, limits::MAX_PAGE_REPORTS,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use crate::{
     upload::create_bulk_client,
 };
 
-const CSV_HEADER: [&str; 9] = [
+const CSV_HEADER: [&str; 10] = [
     "report_id",
     "type",
     "value",
@@ -23,11 +23,11 @@ const CSV_HEADER: [&str; 9] = [
     "amount_minor",
     "currency",
     "expires_at",
-    LEVEL_NAME,
+    "report_level",
+    "identifier_role",
 ];
 /// Exports of releases up to 0.5.0 have only these columns of [`CSV_HEADER`].
 const FORMER_COLUMN_COUNT: usize = 8;
-const LEVEL_NAME: &str = "report_level";
 
 /// One line of JSON Lines: a request to save the report, with the level under the name that import reads.
 #[derive(Serialize, Deserialize)]
@@ -167,6 +167,11 @@ fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io
                     .level
                     .map(|level| level.to_string())
                     .unwrap_or_default(),
+                if identifier.role == Role::Victim {
+                    "victim"
+                } else {
+                    ""
+                },
             ];
             writeln!(output, "{}", cells.join(","))?;
         }

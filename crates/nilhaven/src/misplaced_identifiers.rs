@@ -92,6 +92,7 @@ fn find_option_with_value<'a>(command: &'a Command, argument: &str) -> Option<&'
 
 fn is_identifier(option: &Arg, value: &str) -> bool {
     match option.get_id().as_str() {
+        "add" | "remove" | "victim" => false,
         // No node validates the country unless the request has a phone number.
         "country" => value.contains([':', '=', '@']),
         "report_id" | "payment_id" => parse_identifier(value).is_ok_and(|identifier| {

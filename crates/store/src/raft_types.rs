@@ -178,14 +178,16 @@ pub(crate) enum Operation {
         log_index: u64,
     },
     StartLookAhead,
+    Amend(StoredReport),
 }
 
 impl Operation {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::Save(report) | Self::Stage(report) | Self::Retokenize(report) => {
-                report.estimate_bytes()
-            }
+            Self::Save(report)
+            | Self::Stage(report)
+            | Self::Amend(report)
+            | Self::Retokenize(report) => report.estimate_bytes(),
             Self::Retract { report_id } => report_id.len() + 4,
             Self::ChangeLevel(change) => change.report_id.len() + 16,
             _ => 128,

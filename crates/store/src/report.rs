@@ -2,10 +2,10 @@
 
 mod encoding;
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::fmt;
 
-use nilhaven_api::{Category, FIRST_REVISION, ValidReport};
+use nilhaven_api::{Category, FIRST_REVISION, NormalizedIdentifier, ValidReport};
 pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
@@ -90,11 +90,6 @@ impl StoredReport {
     /// Levels of different revisions are not compared, so a pushed level makes no retry a conflict.
     pub(crate) fn has_same_content(&self, other: &Self) -> bool {
         let (this, other) = (&self.content, &other.content);
-        let list_current_forms = |report: &ValidReport| -> HashSet<_> {
-            (report.identifiers.iter())
-                .map(|identifier| identifier.to_current_form())
-                .collect()
-        };
         this.category == other.category
             && this.confirmed_at_ms == other.confirmed_at_ms
             && this.amount_minor == other.amount_minor
@@ -103,7 +98,22 @@ impl StoredReport {
             && (this.level == other.level || this.revision != other.revision)
             && this.victims == other.victims
             && (this.identifiers == other.identifiers
-                || list_current_forms(this) == list_current_forms(other))
+                || list_current_forms(&this.identifiers) == list_current_forms(&other.identifiers))
+    }
+
+    /// Hashes what [`Self::has_same_content`] compares, without the level. The result is stored.
+    pub(crate) fn compute_checksum(&self) -> u32 {
+        let content = &self.content;
+        let fields = (
+            list_current_forms(&content.identifiers),
+            &content.victims,
+            content.category,
+            content.confirmed_at_ms,
+            content.amount_minor,
+            &content.currency,
+            content.expires_at_ms,
+        );
+        xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&fields)) as u32
     }
 
     /// Returns an upper estimate of the encoded size.
@@ -123,10 +133,9 @@ impl StoredReport {
     pub(crate) fn validate(&self, position: usize) -> Result<(), StoreError> {
         validate_report_id(&self.content.report_id, position)?;
         let identifier_count = self.content.identifiers.len();
-        let cause = if !(1..=MAX_IDENTIFIERS_PER_REPORT).contains(&identifier_count) {
-            format!(
-                "it has {identifier_count} identifiers; expected 1 to {MAX_IDENTIFIERS_PER_REPORT}"
-            )
+        let total_count = identifier_count + self.content.victims.len();
+        let cause = if !(1..=MAX_IDENTIFIERS_PER_REPORT).contains(&total_count) {
+            format!("it has {total_count} identifiers; expected 1 to {MAX_IDENTIFIERS_PER_REPORT}")
         } else if self.tokens.len() != identifier_count {
             format!(
                 "it has {} tokens for {identifier_count} identifiers",
@@ -142,6 +151,15 @@ impl StoredReport {
         };
         Err(StoreError::InvalidReport { position, cause })
     }
+}
+
+pub(crate) fn list_current_forms(
+    identifiers: &[NormalizedIdentifier],
+) -> BTreeSet<NormalizedIdentifier> {
+    identifiers
+        .iter()
+        .map(NormalizedIdentifier::to_current_form)
+        .collect()
 }
 
 pub(crate) fn validate_report_id(report_id: &str, position: usize) -> Result<(), StoreError> {

@@ -238,6 +238,15 @@ impl Store {
         outcomes.into_iter().map(convert_outcome).collect()
     }
 
+    /// Replaces a saved report with its higher revision `report`, with the durability of a save.
+    pub async fn amend_report(&self, report: StoredReport) -> Result<SaveOutcome, StoreError> {
+        report.validate(0)?;
+        match self.write_operation(Operation::Amend(report)).await? {
+            Outcome::Save(outcome) => Ok(outcome),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        }
+    }
+
     /// Retracts a report permanently and erases its content, with the durability of a save.
     pub async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, StoreError> {
         validate_report_id(report_id, 0)?;

@@ -146,6 +146,18 @@ class AsyncClient:
         request = Request("POST", "/v1/reports/batch", decode_outcomes, body)
         return await self._pool.execute(request, self._report_policy)
 
+    async def amend_report(self, report: Report, revision: int) -> ReportOutcome:
+        """Replace a saved report durably. The outcome is `amended`, or `duplicate` on a retry.
+
+        A save has revision 1. If `revision` does not exceed the saved one, or the ID is retracted,
+        it raises `ProblemError` with the code `report_id_conflict`.
+        """
+        path = f"/v1/reports/{encode_path_segment('report_id', report.report_id)}"
+        request = Request(
+            "PUT", path, decode_outcome, {**encode_report(report), "revision": revision}
+        )
+        return await self._pool.execute(request, self._report_policy)
+
     async def change_level(self, change: LevelChange) -> ReportOutcome:
         """Change a report's own level durably. The outcome is `amended`, or `duplicate` on a retry.
 

@@ -177,6 +177,7 @@ class Client:
     query = make_blocking(AsyncClient.query)
     save_report = make_blocking(AsyncClient.save_report)
     save_reports = make_blocking(AsyncClient.save_reports)
+    amend_report = make_blocking(AsyncClient.amend_report)
     change_level = make_blocking(AsyncClient.change_level)
     change_levels = make_blocking(AsyncClient.change_levels)
     get_report = make_blocking(AsyncClient.get_report)

@@ -23,17 +23,22 @@ Verdict = Literal["clear", "suspicious", "known_fraud"]
 RefusalCause = Literal["too_few_responders", "quorum_unreachable", "overloaded"]
 ReportOutcome = Literal["created", "duplicate", "conflict", "retracted", "amended", "not_found"]
 ReportState = Literal["live", "expired", "retracted"]
+Role = Literal["suspect", "victim"]
 Scope = Literal["query", "report", "admin", "read", "submit"]
 JsonObject = dict[str, Any]
 
 
 @dataclass(frozen=True, slots=True)
 class Identifier:
-    """An identifier in any ordinary spelling. `country` is for national phone numbers."""
+    """An identifier in any ordinary spelling. `country` is for national phone numbers.
+
+    Only a report sends `role`. A victim's identifier is stored and searchable, and flags nothing.
+    """
 
     type: IdentifierType
     value: str = field(repr=False)
     country: str | None = None
+    role: Role | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -167,10 +172,12 @@ def encode_identifiers(identifiers: Sequence[Identifier]) -> list[JsonObject]:
 
 
 def encode_report(report: Report) -> JsonObject:
+    identifiers = list(report.identifiers)
+    pairs = zip(identifiers, encode_identifiers(identifiers), strict=True)
     return drop_none(
         {
             "report_id": report.report_id,
-            "identifiers": encode_identifiers(report.identifiers),
+            "identifiers": [drop_none({**fields, "role": item.role}) for item, fields in pairs],
             "category": report.category,
             "confirmed_at": encode_time("confirmed_at", report.confirmed_at),
             "amount_minor": report.amount_minor,
@@ -188,7 +195,10 @@ def encode_level_change(change: LevelChange) -> JsonObject:
 def decode_saved_report(body: JsonObject) -> SavedReport:
     report = Report(
         report_id=body["report_id"],
-        identifiers=[Identifier(item["type"], item["value"]) for item in body["identifiers"]],
+        identifiers=[
+            Identifier(item["type"], item["value"], role=item.get("role"))
+            for item in body["identifiers"]
+        ],
         category=body["category"],
         confirmed_at=decode_time(body["confirmed_at"]),
         amount_minor=body.get("amount_minor"),

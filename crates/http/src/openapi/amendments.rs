@@ -23,6 +23,25 @@ pub(super) fn describe_revision() -> Value {
     })
 }
 
+pub(super) fn build_amend_operation() -> Value {
+    Operation::new("amendReport", "Replace a report with a higher revision")
+        .with_scope(Scope::Report)
+        .with_body("ReportRequest")
+        .with_json(
+            200,
+            "Amended on three nodes, now or before.",
+            "ReportReceipt",
+        )
+        .with_problems(&[
+            InvalidIdentifier,
+            ReportNotFound,
+            ReportIdConflict,
+            QuotaExceeded,
+            NotSaved,
+        ])
+        .build()
+}
+
 pub(super) fn build_paths() -> Value {
     let change_level = Operation::new("changeLevel", "Change one report's own level")
         .with_scope(Scope::Report)

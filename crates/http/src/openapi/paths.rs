@@ -256,6 +256,7 @@ fn build_report_paths() -> Value {
                 "schema": reference_schema("ReportId"),
             }],
             "get": get.build(),
+            "put": super::amendments::build_amend_operation(),
             "delete": retract.build(),
         },
     })

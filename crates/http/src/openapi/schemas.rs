@@ -6,7 +6,7 @@ use nilhaven_api::limits::{
 };
 use nilhaven_api::{
     Allowance, Category, IdentifierType, Maintenance, NodeRole, ProblemCode, QueryForecast,
-    RefusalCause, ReportOutcome, ReportState, UncoveredReason, Verdict,
+    RefusalCause, ReportOutcome, ReportState, Role, UncoveredReason, Verdict,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -18,7 +18,7 @@ const UUID_V7_PATTERN: &str =
     "^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[89abAB][0-9a-fA-F]{3}-[0-9a-fA-F]{12}$";
 
 pub(super) fn build_schemas() -> Value {
-    merge_objects([
+    let mut schemas = merge_objects([
         build_shared_schemas(),
         build_query_schemas(),
         build_report_schemas(),
@@ -28,7 +28,13 @@ pub(super) fn build_schemas() -> Value {
         super::staging::build_schemas(),
         build_status_schemas(),
         build_admin_schemas(),
-    ])
+    ]);
+    schemas["ReportedIdentifier"] = schemas["Identifier"].clone();
+    schemas["ReportedIdentifier"]["properties"]["role"] = json!({
+        "type": ["string", "null"], "enum": [Role::Suspect, Role::Victim, null],
+        "description": "A victim's identifier is stored and searchable, and flags nothing.",
+    });
+    schemas
 }
 
 pub(super) fn describe_type(json_type: &str, description: &str) -> Value {
@@ -216,7 +222,7 @@ fn build_query_schemas() -> Value {
 fn build_report_schemas() -> Value {
     let report = json!({
         "report_id": reference_schema("ReportId"),
-        "identifiers": describe_nonempty_array("Identifier", MAX_REPORT_IDENTIFIERS),
+        "identifiers": describe_nonempty_array("ReportedIdentifier", MAX_REPORT_IDENTIFIERS),
         "category": describe_enum(&Category::ALL),
         "confirmed_at": describe_timestamp("When the fraud was confirmed; 1970 or later, and at most 24 hours in the future."),
         "amount_minor": {
@@ -231,7 +237,7 @@ fn build_report_schemas() -> Value {
         "level": describe_level(),
         "revision": merge_objects([
             allow_null(describe_revision()),
-            json!({"description": "1 in a save, unless it restores a backup."}),
+            json!({"description": "1 in a save, unless it restores a backup. In an amendment, above the saved one."}),
         ]),
     });
     let optional = [

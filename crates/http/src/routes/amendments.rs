@@ -3,17 +3,67 @@
 use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BATCH_REPORTS, MAX_BODY_BYTES};
 use nilhaven_api::{
     Caller, FieldError, LevelBatchRequest, LevelChange, LevelRequest, ProblemCode,
-    ReportBatchResponse, ReportOutcome, ReportReceipt,
+    ReportBatchResponse, ReportOutcome, ReportReceipt, ReportRequest, Rules, ValidReport,
+    normalize_identifier,
 };
 
 use super::AUDIT_TARGET;
 use super::authorization::GuardedBody;
 use super::reports::{ReportRoutes, reject_report_id};
-use crate::MemberBackend;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
+use crate::{MemberBackend, ReportError};
 
 impl<B: MemberBackend> ReportRoutes<B> {
+    pub(super) async fn amend_report(
+        &self,
+        caller: Caller,
+        report_id: String,
+        body: GuardedBody<'_, B>,
+    ) -> Result<Response, Rejection> {
+        let request: ReportRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+        if request.report_id != report_id {
+            return Err(FieldError::new("report_id", "must equal the ID in the path").into());
+        }
+        let report = self.validate_amendment(&request).await?;
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, revision = report.revision, "amendment requested");
+        let write = async { Ok(vec![self.backend.amend_report(report).await?]) };
+        let receipt = self.await_receipts(vec![report_id], write).await?.remove(0);
+        self.answer_amendment(receipt).await
+    }
+
+    /// An identifier or a confirmation time that a new report could not have passes if the saved one has it.
+    async fn validate_amendment(&self, request: &ReportRequest) -> Result<ValidReport, Rejection> {
+        let (report, is_current) = match request.validate() {
+            Ok(report) => (report, true),
+            Err(error) => (request.validate_under(Rules::Stored).or(Err(error))?, false),
+        };
+        let time_check = report.check_confirmation_time(self.get_unix_ms());
+        if is_current && time_check.is_ok() {
+            return Ok(report);
+        }
+        let saved = self.backend.get_report(&report.report_id, false).await;
+        let saved = saved.map_err(|cause| ReportError::NotSaved(cause.0))?;
+        let saved = saved.and_then(|saved| saved.report);
+        if saved
+            .as_ref()
+            .is_none_or(|saved| saved.confirmed_at_ms != report.confirmed_at_ms)
+        {
+            time_check?;
+        }
+        for (index, identifier) in request.identifiers.iter().enumerate() {
+            let stored = normalize_identifier(identifier, index, Rules::Stored)?;
+            if !saved
+                .iter()
+                .flat_map(ValidReport::iter_all_identifiers)
+                .any(|other| *other == stored)
+            {
+                normalize_identifier(identifier, index, Rules::Current)?;
+            }
+        }
+        Ok(report)
+    }
+
     pub(super) async fn change_level(
         &self,
         caller: Caller,

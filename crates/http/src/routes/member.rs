@@ -113,12 +113,19 @@ impl<B: MemberBackend> MemberRouter<B> {
                 authorize(Access::Read(Scope::Submit)).await?;
                 super::report_state::get_report_state(&*self.backend, request.uri()).await
             }
-            // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
+            // These three arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
                 authorize(Access::Read(Scope::Read)).await?;
                 self.reports
                     .get_report(&decode_report_id(segment)?, request.uri())
                     .await
+            }
+            (&Method::PUT, _, Some(segment)) => {
+                let report_id = decode_report_id(segment);
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Report))
+                    .await?;
+                self.reports.amend_report(caller, report_id?, body).await
             }
             (&Method::DELETE, _, Some(segment)) => {
                 let (uri, report_id) = (request.uri().clone(), decode_report_id(segment));
@@ -223,7 +230,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (_, "/v1/report-state", _) => Ok(reject_method("GET")),
             (_, "/v1/reports/batch", _) => Ok(reject_method("POST")),
-            (_, _, Some(_)) => Ok(reject_method("DELETE, GET, HEAD")),
+            (_, _, Some(_)) => Ok(reject_method("DELETE, GET, HEAD, PUT")),
             _ => self.node.route_request(request).await,
         }
     }

@@ -82,7 +82,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
                 return error.with_code(ProblemCode::ReportIdConflict).into();
             }
         }
-        let cause = "this ID belongs to a saved report with other content, which is unchanged; use a new ID";
+        let cause = "this ID belongs to a saved report with other content, which is unchanged; amend it, or use a new ID";
         reject_report_id(ProblemCode::ReportIdConflict, cause)
     }
 
@@ -143,7 +143,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         Ok(reports)
     }
 
-    fn get_unix_ms(&self) -> i64 {
+    pub(super) fn get_unix_ms(&self) -> i64 {
         i64::try_from(self.backend.get_unix_ms()).unwrap_or(i64::MAX)
     }
 
@@ -334,7 +334,7 @@ fn validate_report(
 ) -> Result<(ValidReport, Option<FieldError>), FieldError> {
     // Only a restore has `Rules::Stored`. Any other save must not replace a report.
     if request.revision != FIRST_REVISION && rules != Rules::Stored {
-        let cause = format!("a save has revision {FIRST_REVISION}");
+        let cause = format!("a save has revision {FIRST_REVISION}; amend a report with PUT");
         return Err(FieldError::new("revision", cause));
     }
     match request.validate_under(rules) {

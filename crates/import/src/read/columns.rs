@@ -31,6 +31,8 @@ pub enum Field {
     Currency,
     /// The report's own level.
     Level,
+    /// The role of the row's identifiers.
+    Role,
     /// With [`Self::AccountNumber`], a `uk_account`.
     SortCode,
     /// With [`Self::AccountNumber`], a `us_account`.
@@ -53,8 +55,9 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     ("amount", Field::Amount),
     ("amount_minor", Field::AmountMinor),
     ("currency", Field::Currency),
-    // Files from before this field have unrelated columns named `level`.
+    // Files from before these fields have unrelated columns named `level` and `role`.
     ("report_level", Field::Level),
+    ("identifier_role", Field::Role),
     ("sort_code", Field::SortCode),
     ("routing_number", Field::RoutingNumber),
     ("account_number", Field::AccountNumber),

@@ -108,12 +108,12 @@ impl RowValues {
         if let Some(defect) = &self.defect {
             return Err(defect.clone());
         }
-        let mut identifiers = self.read_identifiers(options);
+        let mut identifiers = self.read_identifiers(options)?;
         if !options.skip_invalid {
             if let Some((cause, _)) = identifiers.invalid.first() {
                 return Err(cause.clone());
             }
-            if identifiers.valid.is_empty() {
+            if identifiers.valid.is_empty() && identifiers.victims.is_empty() {
                 return Err(NO_IDENTIFIER_CAUSE.to_owned());
             }
         }
@@ -127,6 +127,7 @@ impl RowValues {
         .map_err(|cause| format!("report_id: {cause}"))?;
         let parse_time = |text: &str| parse_timestamp(text, options.date_order, &options.time_zone);
         let mut report = self.build_report(report_id, identifiers.valid, options, parse_time)?;
+        (report.set_victims(identifiers.victims)).map_err(|error| error.to_string())?;
         // The node does not check this under the import allowance.
         if let Err(error) = report.check_confirmation_time(jiff::Timestamp::now().as_millisecond())
         {
@@ -173,15 +174,24 @@ impl RowValues {
         })
     }
 
-    fn read_identifiers(&self, options: &ReadOptions) -> RowIdentifiers {
+    fn read_identifiers(&self, options: &ReadOptions) -> Result<RowIdentifiers, String> {
         let mut identifiers = RowIdentifiers {
             version_1: (!self.has_report_id_column).then(Vec::new),
             ..RowIdentifiers::default()
         };
         for values in std::iter::once(self).chain(&self.nested) {
+            let start = identifiers.valid.len();
             values.collect_identifiers(options, &mut identifiers);
+            let role = values
+                .get_value(Field::Role)
+                .or(self.get_value(Field::Role));
+            match role.map(str::to_ascii_lowercase).as_deref() {
+                None | Some("suspect") => {}
+                Some("victim") => identifiers.victims.extend(identifiers.valid.drain(start..)),
+                Some(_) => return Err(format!("{}: expected suspect or victim", Field::Role)),
+            }
         }
-        identifiers
+        Ok(identifiers)
     }
 
     fn build_report(
@@ -226,7 +236,7 @@ impl RowValues {
     /// Returns the ID that release 0.4.0 derived for this rejected row, if it may have accepted it.
     /// `defect` is ignored, because that release detected only some defects.
     fn derive_former_id(&self, options: &ReadOptions) -> Option<String> {
-        let identifiers = self.read_identifiers(options);
+        let identifiers = self.read_identifiers(options).ok()?;
         let version_1 = [identifiers.version_1?, identifiers.java_addresses].concat();
         let was_valid = identifiers.invalid.len() == identifiers.formerly_valid_count;
         if version_1.is_empty() || !(was_valid || options.skip_invalid) {
@@ -369,7 +379,9 @@ impl RowGroup {
         let mut parts = results.into_iter().flatten();
         let mut parsed = parts.next().expect("a group has at least one row");
         let mut identifiers = std::mem::take(&mut parsed.report.identifiers);
+        let mut victims = std::mem::take(&mut parsed.report.victims);
         for mut part in parts {
+            victims.append(&mut part.report.victims);
             parsed.dropped_cells.append(&mut part.dropped_cells);
             parsed.cause_if_new = parsed.cause_if_new.or(part.cause_if_new);
             identifiers.append(&mut part.report.identifiers);
@@ -384,12 +396,16 @@ impl RowGroup {
         }
         identifiers.sort_unstable();
         identifiers.dedup();
-        if self.is_oversized || identifiers.len() > MAX_REPORT_IDENTIFIERS {
+        parsed.report.identifiers = identifiers;
+        (parsed.report.set_victims(victims))
+            .map_err(|error| self.reject_rows(&error.to_string()))?;
+        let identifier_count = parsed.report.iter_all_identifiers().count();
+        if self.is_oversized || identifier_count > MAX_REPORT_IDENTIFIERS {
             return Err(self.reject_rows(&format!(
                 "report_id: the report has more than {MAX_REPORT_IDENTIFIERS} rows or identifiers; split it"
             )));
         }
-        if identifiers.is_empty() {
+        if identifier_count == 0 {
             let mut rejections = self.reject_rows(NO_IDENTIFIER_CAUSE);
             for rejection in &mut rejections {
                 if let Some(cell) = parsed
@@ -402,7 +418,6 @@ impl RowGroup {
             }
             return Err(rejections);
         }
-        parsed.report.identifiers = identifiers;
         if !self.rows[0].values.has_report_id_column {
             self.derived_ids.adjust_report(&mut parsed);
             if self.is_id_expected {

@@ -21,6 +21,8 @@ const ROUNDING_CAUSE: &str =
 #[derive(Default)]
 pub(super) struct RowIdentifiers {
     pub valid: Vec<NormalizedIdentifier>,
+    /// The valid identifiers with the role `victim`, which are not in `valid`.
+    pub victims: Vec<NormalizedIdentifier>,
     /// The cause and the text of each invalid cell.
     pub invalid: Vec<(String, String)>,
     /// How many of `invalid` release 0.4.0 accepted.

@@ -197,7 +197,8 @@ impl ObjectMapper<'_> {
                 false => Ok(()),
             };
             let mut is_ignored = false;
-            let field = resolve_column(key, mappings);
+            let is_victim_role = is_nested && key == "role" && value.get() == r#""victim""#;
+            let field = resolve_column(key, mappings).or(is_victim_role.then_some(Field::Role));
             let result = if !is_nested && is_same_name(key, IDENTIFIERS_KEY) {
                 check_first_occurrence().and(self.map_identifiers(value, &mut values))
             } else if is_nested
@@ -265,8 +266,8 @@ impl ObjectMapper<'_> {
 }
 
 fn is_part_of_identifier(field: Field) -> bool {
-    use Field::{Country, RoutingNumber, SortCode, Type};
-    field.has_identifier() || matches!(field, Type | Country | SortCode | RoutingNumber)
+    use Field::{Country, Role, RoutingNumber, SortCode, Type};
+    field.has_identifier() || matches!(field, Type | Country | Role | SortCode | RoutingNumber)
 }
 
 fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Result<(), String> {

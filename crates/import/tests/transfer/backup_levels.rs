@@ -22,6 +22,7 @@ async fn the_version_3_backup_restores_levels_and_revisions() {
     let member = member.lock();
     let report = member.reports["case-1"].as_ref().unwrap();
     assert_eq!((report.level, report.revision), (Some(3), 7));
+    assert_eq!(report.identifiers[1].role, nilhaven_api::Role::Victim);
     let levels = member.service_levels.iter();
     let levels = levels.map(|entry| (&*entry.report_id, &*entry.identifier.value, entry.level));
     assert_eq!(Vec::from_iter(levels), [("case-2", "d-3", 4)]);

@@ -1,5 +1,6 @@
 //! The importer reads the product's own files, and agrees with the node about what is valid.
 
+use nilhaven_api::Role;
 use proptest::{
     collection::vec, prelude::*, sample::select, strategy::ValueTree, test_runner::TestRunner,
 };
@@ -79,7 +80,10 @@ async fn importing_an_export_changes_nothing_and_reproduces_the_reports() {
     ];
     let currencies = select(vec!["GBP", "JPY", "NIL", "NAN"]);
     let contents = (
-        vec(identifiers, 1..3),
+        vec(
+            (identifiers, select(vec![Role::Suspect, Role::Victim])),
+            1..3,
+        ),
         proptest::option::of((any::<u64>(), currencies)),
         proptest::option::of(1..=4u8),
     );
@@ -88,7 +92,9 @@ async fn importing_an_export_changes_nothing_and_reproduces_the_reports() {
         let request = ReportRequest {
             identifiers: identifiers
                 .iter()
-                .map(|(identifier_type, value)| Identifier::new(*identifier_type, value))
+                .map(|((identifier_type, value), role)| {
+                    Identifier::new(*identifier_type, value).with_role(*role)
+                })
                 .collect(),
             amount_minor: loss.map(|(amount, _)| amount),
             currency: loss.map(|(_, currency)| currency.to_owned()),

@@ -23,7 +23,7 @@ mod query;
 mod refresh;
 mod repair;
 mod report;
-mod report_level;
+mod report_amendment;
 mod rescore;
 mod status;
 mod token;

@@ -22,29 +22,36 @@ pub struct IdentifierArgs {
     identifiers: Vec<String>,
     /// Country of phone numbers in national format, such as GB.
     #[arg(long, value_name = "CODE")]
-    country: Option<String>,
+    pub country: Option<String>,
 }
 
 impl IdentifierArgs {
-    /// Parses the arguments. As a `value_parser`, this would repeat an identifier in its error.
     pub fn into_identifiers(self) -> anyhow::Result<Vec<Identifier>> {
-        let mut identifiers = Vec::new();
-        for (index, text) in self.identifiers.iter().enumerate() {
-            let mut identifier =
-                parse_identifier(text).with_context(|| format!("identifier {}", index + 1))?;
-            // A device is free text, so a node would accept the list as one ID.
-            ensure!(
-                identifier.identifier_type != IdentifierType::Device || !is_identifier_list(text),
-                "identifier {}: the value contains another identifier; pass each TYPE:VALUE as a separate argument",
-                index + 1
-            );
-            if identifier.identifier_type == IdentifierType::Phone {
-                identifier.country.clone_from(&self.country);
-            }
-            identifiers.push(identifier);
-        }
-        Ok(identifiers)
+        parse_identifiers(&self.identifiers, self.country.as_deref())
     }
+}
+
+/// Parses the arguments. As a `value_parser`, this would repeat an identifier in its error.
+pub fn parse_identifiers(
+    texts: &[String],
+    country: Option<&str>,
+) -> anyhow::Result<Vec<Identifier>> {
+    let mut identifiers = Vec::new();
+    for (index, text) in texts.iter().enumerate() {
+        let mut identifier =
+            parse_identifier(text).with_context(|| format!("identifier {}", index + 1))?;
+        // A device is free text, so a node would accept the list as one ID.
+        ensure!(
+            identifier.identifier_type != IdentifierType::Device || !is_identifier_list(text),
+            "identifier {}: the value contains another identifier; pass each TYPE:VALUE as a separate argument",
+            index + 1
+        );
+        if identifier.identifier_type == IdentifierType::Phone {
+            identifier.country = country.map(str::to_owned);
+        }
+        identifiers.push(identifier);
+    }
+    Ok(identifiers)
 }
 
 /// Whether `text` has a second `TYPE:VALUE` after a list delimiter. Both must have the same separator,

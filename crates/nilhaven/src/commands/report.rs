@@ -6,25 +6,29 @@ use anyhow::{Context, ensure};
 use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_client::api::{
     Category, Identifier, ProblemCode, PurgeRequest, ReportOutcome, ReportReceipt, ReportRequest,
-    ReportSearchRequest, ReportState,
+    ReportSearchRequest, ReportState, Role,
 };
 use nilhaven_client::{Client, ClientError};
 use nilhaven_import::{parse_category, parse_timestamp};
 use serde_json::json;
 use uuid::Uuid;
 
-use super::query::IdentifierArgs;
-use super::report_level::{SetLevelArgs, parse_level, set_level};
+use super::query::{IdentifierArgs, parse_identifiers};
+use super::report_amendment::{AmendArgs, SetLevelArgs, amend_report, parse_level, set_level};
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
 
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true)]
+#[command(mut_arg("identifiers", |argument| argument.required(false).required_unless_present("victim")))]
 pub struct ReportArgs {
     #[command(subcommand)]
     action: Option<Action>,
     #[command(flatten)]
     identifiers: IdentifierArgs,
+    /// A victim's identifier, which is stored and searchable, and flags nothing.
+    #[arg(long, value_name = "TYPE:VALUE")]
+    victim: Vec<String>,
     /// One of mule_account, authorized_push_payment, account_takeover, identity_fraud,
     /// card_fraud, first_party and other.
     #[arg(long, required = true, value_parser = parse_category)]
@@ -60,6 +64,8 @@ enum Action {
     Get { report_id: String },
     /// List your own reports on each identifier; with --json, one report per line.
     Search(IdentifierArgs),
+    /// Change the named fields of a saved report, in one step.
+    Amend(Box<AmendArgs>),
     /// Change a report's own level.
     SetLevel(SetLevelArgs),
     /// Retract a report and erase its content. Its ID cannot be used again.
@@ -101,6 +107,7 @@ pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
                 return purge_reports(&client, expired_before, is_json).await;
             }
             Some(Action::Retract { report_id }) => client.retract_report(&report_id).await?,
+            Some(Action::Amend(args)) => amend_report(&client, &args).await?,
             Some(Action::SetLevel(args)) => set_level(&client, args).await?,
             None => save_report(&client, args).await?,
         };
@@ -186,12 +193,20 @@ async fn purge_reports(
 }
 
 async fn save_report(client: &Client, args: ReportArgs) -> anyhow::Result<ReportReceipt> {
+    let victims =
+        parse_identifiers(&args.victim, args.identifiers.country.as_deref()).context("--victim")?;
+    let mut identifiers = args.identifiers.into_identifiers()?;
+    identifiers.extend(
+        victims
+            .into_iter()
+            .map(|victim| victim.with_role(Role::Victim)),
+    );
     let mut report = ReportRequest {
         report_id: args
             .report_id
             .clone()
             .unwrap_or_else(|| Uuid::now_v7().to_string()),
-        identifiers: args.identifiers.into_identifiers()?,
+        identifiers,
         category: args.category.context("--category is required")?,
         confirmed_at: args.confirmed_at.unwrap_or_else(Timestamp::now),
         amount_minor: args.amount_minor,

@@ -319,6 +319,11 @@ impl MemberBackend for Node {
             .map(|record| convert_record(&self.store, record)))
     }
 
+    async fn amend_report(&self, report: ValidReport) -> Result<ReportOutcome, ReportError> {
+        self.select_write_path(false).await?;
+        self.tokenize_and_amend(report).await
+    }
+
     async fn change_levels(
         &self,
         changes: Vec<nilhaven_api::LevelChange>,

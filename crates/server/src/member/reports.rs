@@ -60,11 +60,33 @@ impl Node {
         Ok(reports.collect())
     }
 
+    /// Replaces a saved report, and returns once three nodes hold `report` durably.
+    pub async fn tokenize_and_amend(
+        &self,
+        report: ValidReport,
+    ) -> Result<ReportOutcome, ReportError> {
+        let tokens = self
+            .tokenize_reported(&Vec::from_iter(&report.identifiers), Allowance::Live)
+            .await?;
+        let report = StoredReport {
+            content: report,
+            tokens,
+        };
+        self.store
+            .amend_report(report)
+            .await
+            .map_err(convert_write_error)
+    }
+
     async fn tokenize_reported(
         &self,
         identifiers: &[&NormalizedIdentifier],
         allowance: Allowance,
     ) -> Result<Vec<Token>, ReportError> {
+        // Reports may name only victims, whose identifiers get no token.
+        if identifiers.is_empty() {
+            return Ok(Vec::new());
+        }
         let deadline = Instant::now() + BUDGET_CHECK_DURATION;
         loop {
             match self

@@ -4,14 +4,59 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::io;
 
-use nilhaven_api::LevelChange;
+use nilhaven_api::{FIRST_REVISION, LevelChange};
 
-use super::schema::{ExpiryEntry, Record};
+use super::schema::{ExpiryEntry, Record, create_checksum_key};
 use super::search::list_search_keys;
 use super::transaction::Transaction;
+use crate::codec::{decode, encode};
 use crate::report::{ReportState, SaveOutcome, StoredReport};
 
 impl Transaction<'_> {
+    pub(super) fn amend_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
+        let Some(record) = self.read_record(&report.content.report_id)? else {
+            return Ok(SaveOutcome::NotFound);
+        };
+        let Some(saved) = record.report.as_deref() else {
+            // This operation has put the retracted content in the log again.
+            self.record_erasure();
+            return Ok(SaveOutcome::Retracted);
+        };
+        let revision = report.content.revision;
+        match revision.cmp(&saved.content.revision) {
+            Ordering::Equal if revision > FIRST_REVISION && saved.has_same_content(report) => {
+                Ok(SaveOutcome::Duplicate)
+            }
+            Ordering::Equal | Ordering::Less => Ok(SaveOutcome::Conflict),
+            Ordering::Greater => {
+                self.replace_report(saved, record.state, report)?;
+                Ok(SaveOutcome::Amended)
+            }
+        }
+    }
+
+    /// Returns whether a save of `report` repeats a revision that `saved` has replaced. A revision
+    /// after the first comes from a backup, and so is not compared.
+    pub(super) fn is_replaced_revision(
+        &self,
+        report: &StoredReport,
+        saved: &StoredReport,
+    ) -> io::Result<bool> {
+        if report.content.revision >= saved.content.revision {
+            return Ok(false);
+        }
+        Ok(report.content.revision > FIRST_REVISION
+            || self.read_checksum(&report.content.report_id)? == Some(report.compute_checksum()))
+    }
+
+    fn read_checksum(&self, report_id: &str) -> io::Result<Option<u32>> {
+        let key = create_checksum_key(report_id);
+        match self.pending_rows.get(&key) {
+            Some(value) => value.as_deref().map(decode).transpose(),
+            None => self.state.read_value(&key),
+        }
+    }
+
     pub(super) fn change_level(&mut self, change: &LevelChange) -> io::Result<SaveOutcome> {
         let Some(record) = self.read_record(&change.report_id)? else {
             return Ok(SaveOutcome::NotFound);
@@ -42,6 +87,16 @@ impl Transaction<'_> {
     ) -> io::Result<()> {
         // Hiding the new identifiers would leave neither revision counting in full.
         self.is_staging = false;
+        let report_id = &saved.content.report_id;
+        if !saved.has_same_content(amended) {
+            self.record_erasure();
+            if self.read_checksum(report_id)?.is_none() {
+                self.pending_rows.insert(
+                    create_checksum_key(report_id),
+                    Some(encode(&saved.compute_checksum())),
+                );
+            }
+        }
         let expiry_key = ExpiryEntry::from_report(saved).map(|entry| entry.to_key());
         let saved_keys = list_search_keys(saved).chain(expiry_key);
         self.pending_rows.extend(saved_keys.map(|key| (key, None)));

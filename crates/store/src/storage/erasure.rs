@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Storage;
 use super::engine::convert_error;
 use super::schema::{
-    ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record,
+    ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record, create_checksum_key,
     create_former_tokens_key, create_report_key,
 };
 use super::search::list_search_keys;
@@ -32,7 +32,10 @@ pub(crate) struct Erasure {
 pub(super) fn list_derived_keys(report: &StoredReport) -> impl Iterator<Item = Vec<u8>> {
     list_search_keys(report)
         .chain(ExpiryEntry::from_report(report).map(|entry| entry.to_key()))
-        .chain([create_former_tokens_key(&report.content.report_id)])
+        .chain(
+            [create_former_tokens_key, create_checksum_key]
+                .map(|create_key| create_key(&report.content.report_id)),
+        )
 }
 
 impl Transaction<'_> {

@@ -12,10 +12,10 @@ use super::search::list_search_keys;
 use super::state::State;
 use super::transaction::Transaction;
 use crate::codec::encode;
-use crate::report::{ReportState, StoredReport};
+use crate::report::{ReportState, StoredReport, list_current_forms};
 
 impl Transaction<'_> {
-    /// Returns false if the report is unknown or retracted.
+    /// Returns false if the report is unknown, retracted or amended.
     pub(super) fn retokenize_report(&mut self, migrated: &StoredReport) -> io::Result<bool> {
         let report_id = &migrated.content.report_id;
         let Some(record) = self.read_record(report_id)? else {
@@ -27,6 +27,14 @@ impl Transaction<'_> {
             self.record_erasure();
             return Ok(false);
         };
+        // An amendment since the scan's read has brought other identifiers, in their current forms.
+        if saved.content.revision != migrated.content.revision
+            && list_current_forms(&saved.content.identifiers)
+                != list_current_forms(&migrated.content.identifiers)
+        {
+            self.record_erasure();
+            return Ok(false);
+        }
         self.record_former_tokens(saved, migrated);
         let mut report = saved.clone();
         report

@@ -8,6 +8,7 @@
 //! | `d`, lane, due time, hash of an identifier | empty; `d` alone marks that every row `q` has such a key |
 //! | `e`, expiry time, report ID | empty |
 //! | `g` | [`Staging`](super::staging::Staging) |
+//! | `h`, report ID | the checksum of the content that the first amendment has replaced |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `n` | the normalization version of all tokens; 1 if absent |
 //! | `o` | the Unix time of the latest retokenization that a scoring service must learn of |
@@ -162,6 +163,10 @@ impl ExpiryEntry {
 
 pub(super) fn create_report_key(report_id: &str) -> Vec<u8> {
     [&[REPORT_PREFIX], report_id.as_bytes()].concat()
+}
+
+pub(super) fn create_checksum_key(report_id: &str) -> Vec<u8> {
+    [b"h", report_id.as_bytes()].concat()
 }
 
 pub(super) fn create_former_tokens_key(report_id: &str) -> Vec<u8> {

@@ -31,7 +31,7 @@ pub(super) fn create_search_key(identifier_hash: u64, report_id: &[u8]) -> Vec<u
 
 pub(super) fn list_search_keys(report: &StoredReport) -> impl Iterator<Item = Vec<u8>> {
     let report_id = report.content.report_id.as_bytes();
-    let identifiers = report.content.identifiers.iter();
+    let identifiers = report.content.iter_all_identifiers();
     identifiers.map(move |identifier| create_search_key(hash_identifier(identifier), report_id))
 }
 
@@ -60,7 +60,12 @@ impl State {
             // Hashes can collide, and the report can have been retracted during the search.
             page.extend(self.read_report(report_id)?.filter(|record| {
                 let report = record.report.as_ref();
-                report.is_some_and(|report| report.content.identifiers.contains(identifier))
+                report.is_some_and(|report| {
+                    report
+                        .content
+                        .iter_all_identifiers()
+                        .any(|other| other == identifier)
+                })
             }));
         }
         Ok(page)

@@ -187,6 +187,7 @@ impl<'a> Transaction<'a> {
             Operation::Retract { report_id } => {
                 self.retract_report(report_id).map(Outcome::Retract)
             }
+            Operation::Amend(report) => self.amend_report(report).map(Outcome::Save),
             Operation::ChangeLevel(change) => self.change_level(change).map(Outcome::Save),
             Operation::SetScorer(scorer) => {
                 self.set_scorer(scorer);
@@ -308,6 +309,11 @@ impl<'a> Transaction<'a> {
                 Some(saved) if saved.content.revision < report.content.revision => {
                     self.replace_report(&saved, existing.state, report)?;
                     SaveOutcome::Amended
+                }
+                Some(saved) if self.is_replaced_revision(report, &saved)? => {
+                    // This has put the replaced content in the log again.
+                    self.record_erasure();
+                    SaveOutcome::Duplicate
                 }
                 Some(content) if !content.has_same_content(report) => SaveOutcome::Conflict,
                 Some(_) => SaveOutcome::Duplicate,

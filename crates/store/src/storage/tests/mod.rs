@@ -1,5 +1,6 @@
 //! Tests of storage without a group.
 
+mod amendments;
 mod apply_batches;
 mod coming_days;
 mod disk_faults;

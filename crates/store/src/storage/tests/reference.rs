@@ -56,6 +56,13 @@ pub(super) fn generate_operation(
         }
         let mut report = create_report(&report_id, &tokens);
         (report.content.level, report.content.revision) = (level, revision);
+        if day == 0 {
+            report.tokens.pop();
+            report
+                .content
+                .victims
+                .extend(report.content.identifiers.pop());
+        }
         report.content.category = Category::from_index(category_index).unwrap();
         report.content.confirmed_at_ms = day * DAY_MS;
         report.content.amount_minor = amount_exponent.map(|exponent| 10u64.pow(exponent));
@@ -101,7 +108,12 @@ fn assert_matches_reference(storage: &Storage, reference: &Reference, unix_time_
         let found: Vec<_> = found.iter().flat_map(|record| &record.report).collect();
         let stored = reference.values().flatten();
         let expected: Vec<_> = stored
-            .filter(|report| report.content.identifiers.contains(&identifier))
+            .filter(|report| {
+                report
+                    .content
+                    .iter_all_identifiers()
+                    .any(|other| *other == identifier)
+            })
             .collect();
         assert_eq!(found, expected);
     }

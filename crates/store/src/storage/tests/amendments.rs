@@ -1,0 +1,39 @@
+//! Amendments beside the store's other changes of a report.
+
+use nilhaven_crypto::Token;
+use tempfile::TempDir;
+
+use super::{apply_entries, open_storage};
+use crate::config::StoreOptions;
+use crate::raft_types::Operation;
+use crate::test_data::{create_entry, create_report};
+
+#[tokio::test]
+async fn retokenization_of_an_earlier_revision_does_not_undo_an_amendment_which_needs_an_erasure() {
+    let directory = TempDir::new().unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let (saved, mut amended) = (create_report("case-1", &[1]), create_report("case-1", &[2]));
+    amended.content.revision = 2;
+    let commands = [
+        vec![
+            Operation::Save(saved.clone()),
+            Operation::Amend(amended.clone()),
+        ],
+        vec![Operation::Retokenize(saved)],
+    ];
+    for (index, operations) in (0..).zip(commands) {
+        apply_entries(
+            &mut storage.machine,
+            vec![create_entry(index, Some(7), operations)],
+        )
+        .await
+        .unwrap();
+        let state = storage.machine.get_current().state;
+        let record = state.read_report("case-1".to_owned()).unwrap().unwrap();
+        assert_eq!(record.report.as_ref(), Some(&amended));
+        assert_eq!(state.index.get(&Token([1; 16])), None);
+        assert_eq!(state.erasure.lock().pending_since_ms, Some(7));
+    }
+}
