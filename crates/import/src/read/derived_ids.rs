@@ -77,7 +77,10 @@ impl DerivedIds {
         if parsed.former_report_id.is_some() || !parsed.misread_report_ids.is_empty() {
             return;
         }
-        let content_id = derive_report_id(&parsed.report, parsed.report.identifiers.clone());
+        let content_id = derive_report_id(
+            &parsed.report,
+            parsed.report.iter_all_identifiers().cloned().collect(),
+        );
         let alias_ids = self.alias_ids.get(&compute_hash(&content_id));
         if alias_ids.is_some() || content_id != parsed.report.report_id {
             let own_id = std::mem::replace(&mut parsed.report.report_id, content_id);

@@ -121,6 +121,20 @@ async fn importing_an_export_changes_nothing_and_reproduces_the_reports() {
 }
 
 #[tokio::test]
+async fn rows_that_differ_only_in_a_victim_get_different_derived_ids() {
+    let content = "email,category,confirmed_at,identifier_role\n\
+        pat@bank.org,other,2024-01-05,Victim\n\
+        sam@bank.org,other,2024-01-05,victim\n\
+        kim@bank.org,other,2024-01-05,payer\n";
+    let (summary, rejected) = import_text(&start_member().await.0, content).await;
+    assert_eq!((summary.reports.created, summary.rejected_rows), (2, 1));
+    assert!(
+        rejected.contains("expected suspect or victim"),
+        "{rejected}"
+    );
+}
+
+#[tokio::test]
 async fn only_the_column_report_level_sets_a_level() {
     for (name, expected) in [("level", None), ("report_level", Some(3))] {
         let csv = format!(

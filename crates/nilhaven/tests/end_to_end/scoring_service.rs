@@ -147,9 +147,13 @@ fn level_that_a_verdict_has_shown_is_in_the_cover_and_a_restore_keeps_it_while_t
     let backup_path = directory.path().join("backup").display().to_string();
     run_on_member(&cluster, &["backup", &backup_path]);
 
+    // A level needs only a majority of the nodes.
+    cluster.processes.kill_node("m02-0").unwrap();
     case_level.store(4, Ordering::Relaxed);
     wait_for_sums([4, 2]);
-    cluster.kill_member("m02");
+    for node in ["m02-1", "m02-2"] {
+        cluster.processes.kill_node(node).unwrap();
+    }
     std::thread::sleep(VISIBILITY_DELAY);
     let covered = cluster.wait_for_flags("m04-0", "mule", 5, 1).json;
     assert_eq!(list_score_sums(&covered), [4]);

@@ -46,6 +46,8 @@ struct Hold {
     replaced_mask: u8,
     /// Whether a report was added, after which such an instance may give any lower level.
     has_added_report: bool,
+    /// Whether a report was removed since the last answer, so that any new level may be right.
+    is_suspended: bool,
     log_index: u64,
     ends_at_ms: i64,
 }
@@ -116,10 +118,10 @@ impl QueueRow {
         let schedule = &mut self.schedule;
         (schedule.attempt, schedule.failure_count) = (0, 0);
         schedule.set_due_time(now_ms);
-        schedule.hold.take_if(|hold| {
-            hold.has_added_report = true;
-            !is_added
-        });
+        if let Some(hold) = &mut schedule.hold {
+            hold.has_added_report |= is_added;
+            hold.is_suspended |= !is_added;
+        }
     }
 
     /// Returns whether `proposal` becomes the level. [`Self::handle_answer`] must follow.
@@ -138,10 +140,10 @@ impl QueueRow {
         if let Some(hold) = &mut schedule.hold {
             let may_be_outdated = hold.replaced_mask & 1 << level != 0
                 || (hold.has_added_report && level < previous_level);
-            if hold.node != node && may_be_outdated {
+            if hold.node != node && may_be_outdated && !hold.is_suspended {
                 return false;
             }
-            hold.node = node;
+            (hold.node, hold.is_suspended) = (node, false);
             replaced_mask |= hold.replaced_mask;
             has_added_report |= hold.has_added_report;
         }
@@ -150,6 +152,7 @@ impl QueueRow {
                 node,
                 replaced_mask: replaced_mask & !(1 << level),
                 has_added_report,
+                is_suspended: false,
                 log_index: proposal.log_index,
                 ends_at_ms: now_ms.saturating_add(HOLD_DURATION_MS),
             });
@@ -307,7 +310,7 @@ mod tests {
     }
 
     #[test]
-    fn added_report_extends_the_hold_to_every_lower_level_and_a_removed_one_ends_it() {
+    fn added_report_extends_the_hold_to_every_lower_level_and_a_removed_one_suspends_it() {
         assert_eq!(Identifier::create_polled().propose_level(1, 3), 3);
         for (is_added, expected) in [(true, 4), (false, 2)] {
             let mut identifier = Identifier::create_polled();
@@ -315,6 +318,14 @@ mod tests {
             identifier.propose_level(1, 3);
             assert_eq!(identifier.propose_level(1, 2), expected);
         }
+    }
+
+    #[test]
+    fn hold_resumes_once_its_instance_has_scored_the_remaining_reports() {
+        let mut identifier = Identifier::create_polled();
+        identifier.row.handle_change(9, false, START_MS);
+        identifier.propose_level(0, 4);
+        assert_eq!(identifier.propose_level(1, 2), 4);
     }
 
     #[test]

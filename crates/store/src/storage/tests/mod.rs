@@ -8,6 +8,7 @@ mod formats;
 mod large_transactions;
 mod reference;
 mod service_floor;
+mod version_4;
 
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};

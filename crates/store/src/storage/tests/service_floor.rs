@@ -73,7 +73,7 @@ fn read_all_items(state: &State) -> ScoringBatch {
     state.read_scoring_batch(&hashes, true).unwrap()
 }
 
-fn look_up_levels(state: &State) -> [u8; 2] {
+pub(super) fn look_up_levels(state: &State) -> [u8; 2] {
     let (mut levels, tokens) = ([0; 2], [1, 2].map(|number| Token([number; 16])));
     let rules = state.rules.load_full().unwrap();
     rules.look_up_levels(state, 0, &tokens, &mut levels);
