@@ -26,8 +26,14 @@ QUERY_ID = "01943f2e-7c00-7abc-8def-0123456789ab"
 REFUSAL = {"query_id": QUERY_ID, "status": "not_enough_members", "min_responders": 2}
 PROVISIONAL = (200, {**REFUSAL, "final": False, "cause": "overloaded"}, {})
 FINAL = (200, {**REFUSAL, "final": True, "cause": "too_few_responders"}, {})
-NOT_READY = (503, {"code": "not_ready", "detail": "recovering"}, {})
 CLOSE_CONNECTION = None
+
+
+def create_problem(code):
+    return {"type": f"urn:nilhaven:problem:{code}", "code": code, "detail": "scripted"}
+
+
+NOT_READY = (503, create_problem("not_ready"), {})
 
 
 @pytest.fixture
@@ -78,23 +84,39 @@ def test_a_provisional_refusal_is_returned_after_its_retry(start_nodes):
     assert len(requests) == 2
 
 
-@pytest.mark.parametrize(
-    ("response", "exception"),
-    [
-        ((409, {"code": "query_id_conflict", "detail": "other identifiers"}, {}), ProblemError),
-        ((200, ["another service"], {}), UnexpectedResponseError),
-        ((307, {}, {"Location": "/elsewhere"}), UnexpectedResponseError),
-    ],
-)
-def test_permanent_errors_are_not_retried(start_nodes, response, exception):
-    client, requests = start_nodes([response, FINAL])
-    with pytest.raises(exception):
+def test_permanent_errors_are_not_retried(start_nodes):
+    client, requests = start_nodes([(409, create_problem("query_id_conflict"), {}), FINAL])
+    with pytest.raises(ProblemError):
         client.query(DEVICE)
     assert len(requests) == 1
 
 
+@pytest.mark.parametrize(
+    "response",
+    [
+        (200, ["another service"], {}),
+        (200, {"query_id": 7}, {}),
+        (307, {}, {"Location": "/elsewhere"}),
+        (404, {"type": "about:blank", "code": "not_found", "detail": "no route"}, {}),
+    ],
+)
+def test_an_unexpected_response_is_an_error_only_if_every_url_gives_one(start_nodes, response):
+    client, requests = start_nodes([response, FINAL, response, response, FINAL])
+    assert client.query(DEVICE).final
+    with pytest.raises(UnexpectedResponseError):
+        client.query(DEVICE)
+    assert len(requests) == 4
+
+
+def test_require_complete_is_sent_with_every_attempt_and_only_on_request(start_nodes):
+    client, requests = start_nodes([PROVISIONAL, FINAL, FINAL])
+    client.query(DEVICE, require_complete=True)
+    client.query(DEVICE)
+    assert [body.get("require_complete") for _, body in requests] == [True, True, None]
+
+
 def test_a_retry_after_beyond_the_timeout_ends_the_call(start_nodes):
-    exhausted = (429, {"code": "quota_exceeded", "detail": "wait"}, {"Retry-After": "3600"})
+    exhausted = (429, create_problem("quota_exceeded"), {"Retry-After": "3600"})
     client, requests = start_nodes([exhausted, exhausted, FINAL])
     with pytest.raises(UnavailableError, match="quota_exceeded") as raised:
         client.query(DEVICE)

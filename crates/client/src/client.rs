@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     ClientConfig, ClientError, ConfigError, NodeClient, RetryPolicy, create_query_id,
-    failover::{CallOptions, Disposition, NodePool},
+    failover::{CallOptions, Disposition, NodePool, is_transient_status},
     request::Request,
 };
 
@@ -224,6 +224,9 @@ fn classify_error(error: &ClientError) -> Disposition {
         ClientError::Problem { retry_after, .. } => Disposition::Transient {
             retry_after: retry_after.unwrap_or_default(),
         },
+        ClientError::UnexpectedResponse { status, .. } if !is_transient_status(*status) => {
+            Disposition::Misrouted
+        }
         _ => Disposition::NoResponse,
     }
 }

@@ -60,8 +60,9 @@ impl ClientError {
             Self::Problem { problem, .. } => {
                 is_transient_status(problem.status) && !problem.needs_operator
             }
-            Self::UnexpectedResponse { status, .. } => is_transient_status(*status),
-            Self::Connection { .. } | Self::Timeout { .. } => true,
+            Self::UnexpectedResponse { .. } | Self::Connection { .. } | Self::Timeout { .. } => {
+                true
+            }
             Self::InvalidRequest(_) => false,
         }
     }

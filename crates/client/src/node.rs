@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use nilhaven_api::{
     ApprovalReceipt, Attestation, DecisionRecord, Injection, ManifestApproval, ManifestReceipt,
-    QueryRequest, QueryResponse, ReportReceipt, ReportRequest, Status, TrafficWindow,
+    Problem, QueryRequest, QueryResponse, ReportReceipt, ReportRequest, Status, TrafficWindow,
 };
 use reqwest::{
     Method,
@@ -200,12 +200,15 @@ impl NodeClient {
         if status.is_success() {
             return Ok(body);
         }
-        Err(match serde_json::from_slice(&body) {
-            Ok(problem) => ClientError::Problem {
-                problem,
-                retry_after,
-            },
-            Err(_) => self.create_unexpected_response(status.as_u16()),
+        Err(match serde_json::from_slice::<Box<Problem>>(&body) {
+            // API gateways have problem documents of their own, with the same fields.
+            Ok(problem) if problem.type_uri.starts_with("urn:nilhaven:problem:") => {
+                ClientError::Problem {
+                    problem,
+                    retry_after,
+                }
+            }
+            _ => self.create_unexpected_response(status.as_u16()),
         })
     }
 

@@ -167,16 +167,28 @@ async fn permanent_errors_are_not_retried() {
         code: ProblemCode::QueryIdConflict,
         retry_after_s: 0,
     };
-    let (config, log) = start_nodes([conflict, SendHtml(StatusCode::TEMPORARY_REDIRECT)]).await;
+    let (config, log) = start_nodes([conflict, FINAL]).await;
     let client = Client::new(config).unwrap();
     let error = run_query(&client).await.unwrap_err();
     assert_eq!(error.get_problem_code(), Some(ProblemCode::QueryIdConflict));
-    let error = run_query(&client).await.unwrap_err();
-    assert!(
-        matches!(error, ClientError::UnexpectedResponse { status: 307, .. }),
-        "{error}"
-    );
-    assert_eq!(log.lock().len(), 2);
+    assert_eq!(log.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn an_unexpected_response_is_an_error_only_if_every_url_gives_one() {
+    for expected_status in [200, 307, 403, 404] {
+        let send_page = || SendHtml(StatusCode::from_u16(expected_status).unwrap());
+        let (config, log) =
+            start_nodes([send_page(), FINAL, send_page(), send_page(), FINAL]).await;
+        let client = Client::new(config).unwrap();
+        assert!(run_query(&client).await.unwrap().is_final());
+        let error = run_query(&client).await.unwrap_err();
+        assert!(
+            matches!(error, ClientError::UnexpectedResponse { status, .. } if status == expected_status),
+            "{error}"
+        );
+        assert_eq!(log.lock().len(), 4);
+    }
 }
 
 #[tokio::test]
@@ -201,7 +213,11 @@ async fn a_call_ends_at_its_timeout() {
 
 #[tokio::test]
 async fn a_report_id_stays_one_path_segment() {
-    let (config, log) = start_nodes([SendHtml(StatusCode::NOT_FOUND)]).await;
+    let (config, log) = start_nodes([Fail {
+        code: ProblemCode::ReportNotFound,
+        retry_after_s: 0,
+    }])
+    .await;
     let client = Client::new(config).unwrap();
     client.get_report("../a b?%2e#").await.unwrap_err();
     let error = client.retract_report("..").await.unwrap_err();

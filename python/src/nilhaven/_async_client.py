@@ -6,11 +6,12 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from datetime import datetime
 from functools import partial
 from operator import itemgetter
-from typing import Literal
+from typing import Literal, TypeVar
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
 from ._failover import NodePool, RetryPolicy
+from ._loop_pools import LoopPools
 from ._models import (
     Identifier,
     LevelChange,
@@ -36,7 +37,9 @@ from ._models import (
     encode_time,
 )
 from ._query_id import create_query_id
-from ._transport import Request, Transport
+from ._transport import Request, Transport, check_url, create_headers, create_tls_context
+
+T = TypeVar("T")
 
 # A running node answers a query within 200 ms; the rest of an attempt is for connecting.
 DEFAULT_QUERY_POLICY = RetryPolicy(timeout_s=1.0, attempt_timeout_s=0.3)
@@ -45,11 +48,12 @@ DEFAULT_REPORT_POLICY = RetryPolicy(timeout_s=15.0, attempt_timeout_s=5.0, hedge
 
 
 class AsyncClient:
-    """A client that spreads requests over one member's nodes, for use on one event loop.
+    """A client that spreads requests over one member's nodes.
 
     A request that fails or is slow is sent to another node with the same ID, so a query has one
     answer and a report counts once. Methods raise `ProblemError` if a node rejects the request,
     and `UnavailableError` if no attempt succeeds in time. Cancelling a call is safe.
+    Each event loop that uses the client has its own connections, which `asyncio.run` closes.
 
     `urls` is a sequence, or one string of URLs separated by commas, as in `NILHAVEN_URL`.
     Whitespace around `token`, such as the last newline of a file, is ignored.
@@ -70,7 +74,10 @@ class AsyncClient:
     ) -> None:
         if isinstance(urls, str):
             urls = [url.strip() for url in urls.split(",")]
-        self._pool = NodePool(urls, Transport(token.strip(), ca_file))
+        if not (node_urls := [check_url(url) for url in urls]):
+            raise ValueError("urls is empty")
+        headers, tls = create_headers(token.strip()), create_tls_context(ca_file)
+        self._pools = LoopPools(lambda: NodePool(node_urls, Transport(headers, tls)))
         self._query_policy = query_policy
         self._report_policy = report_policy
         self._provisional_refusal_retries = provisional_refusal_retries
@@ -82,8 +89,8 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        """Close the connections. A later call opens new ones."""
-        await self._pool.close()
+        """Close the running event loop's connections. A later call opens new ones."""
+        await self._pools.close()
 
     async def query(
         self,
@@ -117,7 +124,8 @@ class AsyncClient:
             "skip_invalid": skip_invalid or None,
             "require_complete": require_complete or None,
         }
-        return await self._pool.execute(
+        pool = await self._pools.get_pool()
+        return await pool.execute(
             Request("POST", "/v1/verdicts", decode_query_response, drop_none(body)),
             self._query_policy,
             is_query=True,
@@ -133,7 +141,7 @@ class AsyncClient:
         retracted ID the outcome is `retracted`, and nothing is saved.
         """
         request = Request("POST", "/v1/reports", decode_outcome, encode_report(report))
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def save_reports(
         self, reports: Sequence[Report], *, allowance: Literal["live", "import"] = "live"
@@ -144,7 +152,7 @@ class AsyncClient:
         """
         body = {"reports": [encode_report(report) for report in reports], "allowance": allowance}
         request = Request("POST", "/v1/reports/batch", decode_outcomes, body)
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def amend_report(self, report: Report, revision: int) -> ReportOutcome:
         """Replace a saved report durably. The outcome is `amended`, or `duplicate` on a retry.
@@ -166,24 +174,24 @@ class AsyncClient:
         path = f"/v1/report-levels/{encode_path_segment('report_id', change.report_id)}"
         body = {"revision": change.revision, "level": change.level}
         request = Request("PUT", path, decode_outcome, body)
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def change_levels(self, changes: Sequence[LevelChange]) -> list[ReportOutcome]:
         """Change up to 1,000 levels. A conflict or an unknown ID is the outcome of its change."""
         body = {"levels": [encode_level_change(change) for change in changes]}
         request = Request("POST", "/v1/report-levels", decode_outcomes, body)
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def get_report(self, report_id: str) -> SavedReport:
         """Read a report. Raises `ProblemError` with `report_not_found` or `report_retracted`."""
         path = f"/v1/reports/{encode_path_segment('report_id', report_id)}"
         request = Request("GET", path, decode_saved_report)
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def retract_report(self, report_id: str) -> None:
         """Retract a report and erase it. The ID cannot be used again, even if it had no report."""
         path = f"/v1/reports/{encode_path_segment('report_id', report_id)}"
-        await self._pool.execute(Request("DELETE", path, decode_outcome), self._report_policy)
+        await self._execute(Request("DELETE", path, decode_outcome))
 
     def list_reports(self) -> AsyncIterator[SavedReport]:
         """Yield the member's reports in the order of their IDs, fetching one page at a time."""
@@ -202,7 +210,7 @@ class AsyncClient:
         purged_count = 0
         while True:
             request = Request("POST", "/v1/report-purges", itemgetter("purged", "next_after"), body)
-            page_count, body["after"] = await self._pool.execute(request, self._report_policy)
+            page_count, body["after"] = await self._execute(request)
             purged_count += int(page_count)
             if body["after"] is None:
                 return purged_count
@@ -213,7 +221,7 @@ class AsyncClient:
         A node has finished once the `store.compacted_index` of its status reaches the result.
         """
         request = Request("POST", "/v1/compactions", lambda receipt: int(receipt["log_index"]), {})
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def create_token(
         self, name: str, scopes: Sequence[Scope], secret: str | None = None
@@ -226,22 +234,26 @@ class AsyncClient:
         secret = secret or f"nh_{secrets.token_hex(24)}"
         body = {"name": name, "scopes": list(scopes), "token": secret}
         request = Request("POST", "/v1/tokens", lambda created: str(created["token"]), body)
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def list_tokens(self) -> list[TokenInfo]:
         """Return the member's API tokens, revoked ones included, without their secrets."""
         request = Request(
             "GET", "/v1/tokens", lambda body: [decode_token_info(item) for item in body["tokens"]]
         )
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def revoke_token(self, name: str) -> None:
         """Revoke an API token permanently. The name of `http.api_token` is `config`."""
         path = f"/v1/tokens/{encode_path_segment('name', name)}"
-        await self._pool.execute(Request("DELETE", path, decode_token_info), self._report_policy)
+        await self._execute(Request("DELETE", path, decode_token_info))
+
+    async def _execute(self, request: Request[T]) -> T:
+        pool = await self._pools.get_pool()
+        return await pool.execute(request, self._report_policy)
 
     async def _fetch_page(self, request: Request[ReportPage]) -> ReportPage:
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def _iterate_reports(
         self, create_request: Callable[[str], Request[ReportPage]]

@@ -19,6 +19,7 @@ from ._async_client import (
     create_search_request,
 )
 from ._failover import RetryPolicy
+from ._green import GreenSignal, NativeLoopThread, is_patched
 from ._models import Identifier, ReportPage, SavedReport
 from ._transport import Request
 
@@ -66,10 +67,18 @@ class ClientThread:
     def __init__(self, client: AsyncClient, owner: "Client") -> None:
         self.client = client
         self.process_id = os.getpid()
-        self.loop = asyncio.new_event_loop()
-        self.loop.set_default_executor(DaemonExecutor())
-        self._thread = threading.Thread(target=self._run_loop, name="nilhaven", daemon=True)
-        self._thread.start()
+        self._thread: threading.Thread | NativeLoopThread
+        self._native_thread_id: int | None = None
+        if is_patched():
+            self._thread = NativeLoopThread(self._run_loop)
+            self.loop = self._thread.loop
+        else:
+            self.loop = asyncio.new_event_loop()
+            self.loop.set_default_executor(DaemonExecutor())
+            self._thread = threading.Thread(
+                target=self._run_loop, args=[self.loop], name="nilhaven", daemon=True
+            )
+            self._thread.start()
         # Runs at most once: when called, when `owner` is collected, or at exit.
         self.stop = weakref.finalize(owner, self._stop_loop)
 
@@ -80,15 +89,16 @@ class ClientThread:
             return
         self.loop.call_soon_threadsafe(self.loop.stop)
         # The garbage collector can call this on any thread.
-        if threading.current_thread() is not self._thread:
+        if threading.get_native_id() != self._native_thread_id:
             self._thread.join()
 
-    def _run_loop(self) -> None:
-        self.loop.run_forever()
-        while tasks := asyncio.all_tasks(self.loop):
-            self.loop.run_until_complete(asyncio.wait(tasks))
-        self.loop.run_until_complete(self.client.close())
-        self.loop.close()
+    def _run_loop(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._native_thread_id = threading.get_native_id()
+        loop.run_forever()
+        while tasks := asyncio.all_tasks(loop):
+            loop.run_until_complete(asyncio.wait(tasks))
+        loop.run_until_complete(self.client.close())
+        loop.close()
 
 
 # A forked process shares its parent's epoll instance. Finalizing an inherited loop's connections
@@ -102,7 +112,9 @@ def make_blocking(
     @wraps(method)
     def call_method(self: "Client", /, *arguments: P.args, **keywords: P.kwargs) -> T:
         # A `concurrent.futures.Future` has a lock, which a signal handler can leave held.
-        finished: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
+        finished: GreenSignal | SimpleQueue[object] = (
+            GreenSignal() if is_patched() else SimpleQueue()
+        )
         tasks: list[asyncio.Task[T]] = []
 
         def start_task(client: AsyncClient) -> None:
@@ -117,14 +129,14 @@ def make_blocking(
                 thread = self._get_thread()
                 thread.loop.call_soon_threadsafe(start_task, thread.client)
             try:
-                task = finished.get()
+                finished.get()
             except BaseException:
                 # After an interrupt, `close` lets the call finish.
                 if not self._call_state.is_close_requested:
                     with suppress(RuntimeError):
                         thread.loop.call_soon_threadsafe(lambda: tasks[0].cancel())
                 raise
-            return task.result()
+            return tasks[0].result()
 
     return call_method
 

@@ -9,10 +9,10 @@ from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from ._errors import NilhavenError, ProblemError, UnavailableError
+from ._errors import ProblemError, UnavailableError, UnexpectedResponseError
 from ._models import RefusalCause
 from ._outliers import DecayingCount, find_outliers
-from ._transport import Request, Response, Transport, check_url
+from ._transport import Request, Response, Transport
 
 T = TypeVar("T")
 Outcome = Response | ConnectionError
@@ -66,18 +66,17 @@ class NodePool:
     """One member's nodes and their health, for use on one event loop."""
 
     def __init__(self, urls: Sequence[str], transport: Transport) -> None:
-        if not urls:
-            raise ValueError("urls is empty")
-        self._nodes = [Node(url) for url in dict.fromkeys(map(check_url, urls))]
+        self._nodes = [Node(url) for url in dict.fromkeys(urls)]
         # Short-lived processes would otherwise all use the first node.
         self._offset = random.randrange(len(urls))
         self._transport = transport
         self._probes: set[asyncio.Task[None]] = set()
 
     async def close(self) -> None:
-        for probe in self._probes:
+        probes = [probe for probe in self._probes if not probe.get_loop().is_closed()]
+        for probe in probes:
             probe.cancel()
-        await asyncio.gather(*self._probes, return_exceptions=True)
+        await asyncio.gather(*probes, return_exceptions=True)
         await self._transport.close()
 
     async def execute(
@@ -129,9 +128,11 @@ class NodePool:
         )
         provisional: list[T] = []
         last_error: Exception | None = None
+        misrouted_nodes: set[Node] = set()
         try:
             while completed := await schedule.wait_for_outcome():
                 node, outcome = completed
+                misrouted_nodes.discard(node)
                 now = time.monotonic()
                 is_late = is_query and now - sent_at[node] > QUERY_DEADLINE_S
                 if is_late:
@@ -156,8 +157,17 @@ class NodePool:
                     if len(provisional) > provisional_retries:
                         schedule.stop_attempts(find_refusal_time)
                         continue
-                except NilhavenError as error:
+                except UnexpectedResponseError as error:
                     if not outcome.is_transient_failure():
+                        misrouted_nodes.add(node)
+                        if len(misrouted_nodes) == len(self._nodes) and not provisional:
+                            raise
+                    if is_query and not is_late:
+                        node.miss_score.record_event(now)
+                    if not isinstance(last_error, ProblemError):
+                        last_error = error
+                except ProblemError as error:
+                    if error.needs_operator or not outcome.is_transient_failure():
                         raise
                     last_error = error
                 # Avoiding an overloaded node would overload the others.

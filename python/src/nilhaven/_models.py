@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 from uuid import UUID
 
 IdentifierType = Literal[
@@ -219,6 +219,8 @@ def decode_token_info(token: JsonObject) -> TokenInfo:
 
 def decode_outcome(receipt: JsonObject) -> ReportOutcome:
     outcome: ReportOutcome = receipt["outcome"]
+    if outcome not in get_args(ReportOutcome) or "report_id" not in receipt:
+        raise ValueError("the body is not a report's receipt")
     return outcome
 
 
@@ -237,8 +239,10 @@ def decode_identifier_entry(entry: JsonObject) -> IdentifierResult | SkippedIden
 
 def decode_query_response(body: JsonObject) -> VerdictResponse | Refusal:
     query_id = UUID(body["query_id"])
-    if body["status"] != "verdict":
+    if body["status"] == "not_enough_members":
         return Refusal(query_id, body["final"], body["cause"], body["min_responders"])
+    if body["status"] != "verdict" or body["verdict"] not in get_args(Verdict):
+        raise ValueError("the body is neither a verdict nor a refusal")
     return VerdictResponse(
         query_id=query_id,
         verdict=body["verdict"],

@@ -23,6 +23,7 @@ T = TypeVar("T")
 IDLE_CONNECTION_TIMEOUT_S = 90
 # Limits the handshakes that a client causes at a node that is only slow.
 MIN_RESET_INTERVAL_S = 5.0
+PROBLEM_TYPE_PREFIX = "urn:nilhaven:problem:"
 
 
 @dataclass(frozen=True)
@@ -48,12 +49,18 @@ class Response:
             body = json.loads(self.body)
             if 200 <= self.status < 300:
                 return decode(body)
-            raise ProblemError(self.status, body["code"], body["detail"], body.get("field"))
-        except (ValueError, KeyError, TypeError):
-            raise UnexpectedResponseError(
-                f"{self.url} answered with HTTP {self.status} and a body that is not part of the "
-                "Nilhaven API"
-            ) from None
+            # API gateways have problem documents of their own, with the same fields.
+            if body["type"].startswith(PROBLEM_TYPE_PREFIX):
+                needs_operator = body.get("needs_operator", False)
+                raise ProblemError(
+                    self.status, body["code"], body["detail"], body.get("field"), needs_operator
+                )
+        except (ValueError, LookupError, TypeError, AttributeError, RecursionError):
+            pass
+        raise UnexpectedResponseError(
+            f"{self.url} answered with HTTP {self.status} and a body that is not part of the "
+            "Nilhaven API"
+        )
 
 
 def check_url(url: str) -> str:
@@ -70,6 +77,20 @@ def check_url(url: str) -> str:
     return str(parsed).rstrip("/")
 
 
+def create_headers(token: str) -> dict[str, str]:
+    if not token or not token.isprintable():
+        raise ValueError("token is empty or contains a control character")
+    return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+
+
+def create_tls_context(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext | None:
+    if ca_file is None:
+        return None
+    if not os.path.isfile(ca_file):
+        raise FileNotFoundError(f"ca_file {os.fspath(ca_file)!r} is not a file")
+    return ssl.create_default_context(cafile=ca_file)
+
+
 @dataclass(eq=False, slots=True)
 class ConnectionPool:
     """The connections to one node, until the next reset."""
@@ -81,13 +102,9 @@ class ConnectionPool:
 class Transport:
     """The connections to a member's nodes. They belong to the event loop that opens them."""
 
-    def __init__(self, token: str, ca_file: str | os.PathLike[str] | None) -> None:
-        if not token or not token.isprintable():
-            raise ValueError("token is empty or contains a control character")
-        if ca_file is not None and not os.path.isfile(ca_file):
-            raise FileNotFoundError(f"ca_file {os.fspath(ca_file)!r} is not a file")
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._tls = ca_file is None or ssl.create_default_context(cafile=ca_file)
+    def __init__(self, headers: dict[str, str], tls: ssl.SSLContext | None) -> None:
+        self._headers = headers
+        self._tls = tls
         self._pools: dict[str, ConnectionPool] = {}
         # Replaced pools, which are closed once they have no request in flight.
         self._retired_pools: set[ConnectionPool] = set()
@@ -97,7 +114,8 @@ class Transport:
     async def close(self) -> None:
         pools = [*self._pools.values(), *self._retired_pools]
         self._pools, self._retired_pools = {}, set()
-        await asyncio.gather(*(pool.session.close() for pool in pools), *self._closings)
+        closings = [task for task in self._closings if not task.get_loop().is_closed()]
+        await asyncio.gather(*(pool.session.close() for pool in pools), *closings)
 
     def reset_connections(self, url: str) -> None:
         """Make later requests to `url` use new connections, at most once in `MIN_RESET_INTERVAL_S`.
@@ -111,7 +129,7 @@ class Transport:
 
     def _create_pool(self) -> ConnectionPool:
         connector = aiohttp.TCPConnector(
-            limit=0, keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S, ssl=self._tls
+            limit=0, keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S, ssl=self._tls or True
         )
         return ConnectionPool(
             aiohttp.ClientSession(
@@ -144,7 +162,7 @@ class Transport:
                 allow_redirects=False,
             ) as response:
                 retry_after = response.headers.get("Retry-After", "")
-                retry_after_s = int(retry_after) if retry_after.isdecimal() else 0
+                retry_after_s = int(retry_after[:10]) if retry_after.isdecimal() else 0
                 return Response(url, response.status, retry_after_s, await response.read())
         except asyncio.TimeoutError as error:
             self.reset_connections(url)

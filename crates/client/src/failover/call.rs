@@ -114,7 +114,7 @@ impl<N: Probe> NodePool<N> {
 /// A refusal or a running node's problem document explains more than a stopped node's error.
 fn rank_result(disposition: Disposition) -> u8 {
     match disposition {
-        Disposition::NoResponse => 0,
+        Disposition::NoResponse | Disposition::Misrouted => 0,
         Disposition::Transient { .. } => 1,
         Disposition::Overloaded | Disposition::Provisional => 2,
         Disposition::Final => 3,
@@ -139,6 +139,8 @@ struct Call<'a, N> {
     /// Whether a node may still get a second attempt beside one in flight.
     may_repeat: bool,
     failure_count: usize,
+    /// The nodes whose latest result is [`Disposition::Misrouted`].
+    misrouted_nodes: SmallVec<[usize; 2]>,
 }
 
 struct IdleNode {
@@ -169,6 +171,7 @@ impl<'a, N: Probe> Call<'a, N> {
             may_hedge_early: false,
             may_repeat: N::CAN_RESET_CONNECTIONS,
             failure_count: 0,
+            misrouted_nodes: SmallVec::new(),
         }
     }
 
@@ -264,6 +267,7 @@ impl<'a, N: Probe> Call<'a, N> {
 
     /// Handles the end of the attempt at node `index`. Returns false if no other attempt may start.
     fn schedule_retry(&mut self, index: usize, disposition: Disposition, now: Instant) -> bool {
+        self.misrouted_nodes.retain(|node| *node != index);
         let retry_after = match disposition {
             Disposition::Final => return false,
             Disposition::Overloaded | Disposition::Provisional => {
@@ -277,6 +281,13 @@ impl<'a, N: Probe> Call<'a, N> {
             }
             Disposition::Transient { retry_after } => retry_after,
             Disposition::NoResponse => Duration::ZERO,
+            Disposition::Misrouted => {
+                self.misrouted_nodes.push(index);
+                if self.misrouted_nodes.len() == self.pool.nodes.len() {
+                    return false;
+                }
+                Duration::ZERO
+            }
         };
         let round = (self.failure_count / self.pool.nodes.len()) as u32;
         let backoff = MAX_BACKOFF.min(INITIAL_BACKOFF * 2_u32.saturating_pow(round));

@@ -133,7 +133,7 @@ impl<N: Probe> MonitoredNode<N> {
             // Avoiding an overloaded node would overload the others.
             Disposition::Final | Disposition::Overloaded => Health::Healthy,
             Disposition::Provisional | Disposition::Transient { .. } => Health::Failing,
-            Disposition::NoResponse => Health::Silent,
+            Disposition::NoResponse | Disposition::Misrouted => Health::Silent,
         };
         self.set_health(&mut state, health, now);
     }

@@ -53,6 +53,9 @@ pub enum Disposition {
     },
     /// The node was not reached.
     NoResponse,
+    /// Something other than a node answered, with a status that is not transient. It is retried like
+    /// [`Self::NoResponse`], but ends the call once it is the latest result of every node.
+    Misrouted,
 }
 
 impl Disposition {

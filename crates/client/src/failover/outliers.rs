@@ -14,7 +14,10 @@ const MAX_SCORE: f32 = 4096.0;
 
 /// Returns whether an attempt of a query that ended with `disposition` after `latency` counts against its node.
 pub(super) fn is_miss(disposition: Disposition, latency: Duration) -> bool {
-    disposition == Disposition::Provisional || latency > QUERY_DEADLINE
+    matches!(
+        disposition,
+        Disposition::Provisional | Disposition::Misrouted
+    ) || latency > QUERY_DEADLINE
 }
 
 /// An exponentially decaying count of events at one node.

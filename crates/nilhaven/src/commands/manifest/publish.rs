@@ -75,7 +75,12 @@ async fn find_installed_version(
     node: &NodeClient,
     chain: &[SignedManifest],
 ) -> anyhow::Result<usize> {
-    let installed = SignedManifest::from_bytes(&node.get_manifest().await?)?;
+    let installed = SignedManifest::from_bytes(&node.get_manifest().await?).with_context(|| {
+        ClientError::UnexpectedResponse {
+            url: node.url().to_owned(),
+            status: 200,
+        }
+    })?;
     let version = installed.manifest().version;
     ensure!(
         chain.iter().any(|signed| signed.hash() == installed.hash()),
