@@ -45,6 +45,7 @@ tally by (dy - c dz) / a, which is uniform.
    - Never rotate. A holder that changes its kind would know r.
    - **Chosen:** the digest names each member's key version, and nobody answers under another. A coordinator can name an old version to a live member, but only
      both former kinds together know that r. With a deviating coordinator they had the old levels and every change already.
+   - The keys first derived from the whole manifest's hash. An end-to-end test then lost the cover of a member that ran with a withdrawn version. They now derive from its number and holders.
 3. **`is_version_1` unmasks one member's second element** (known). The proposal refuses that format under newer manifests, which leaves old consortia open. Separate PRF
    contexts need no rule, and make every new value authenticated under any manifest: a downgraded value opens to a random element.
 4. **Pads must depend on whatever selects the table's outputs**, such as the day. With one u for two lookups, w - w' = K (f - f').

@@ -18,8 +18,8 @@ fn factors_differ_by_member_manifest_kind_batch_and_position() {
     let rng = &mut StdRng::seed_from_u64(1);
     let mut factors = std::collections::HashSet::new();
     for secret_key in [(); 2].map(|()| EncryptionSecretKey::generate(rng)) {
-        for (manifest_hash, digest) in [(0, 0), (0, 1), (1, 0)] {
-            let keys = FlagKeys::derive(&secret_key, &[manifest_hash; 32]);
+        for (holders_hash, digest) in [(0, 0), (0, 1), (1, 0)] {
+            let keys = FlagKeys::derive(&secret_key, &[holders_hash; 32]);
             for key in [keys.for_table_holders, keys.for_key_holders] {
                 factors.extend(key.derive_factors(&[digest; 32], 5));
             }

@@ -15,7 +15,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
-use crate::{Blob, Manifest, ManifestError, MemberEntry, MemberId, hash_value};
+use crate::{Blob, Holders, Manifest, ManifestError, MemberEntry, MemberId, hash_value};
 
 const SEEDS: &str = "mask seeds";
 const SEALING_KEY: &str = "sealing key";
@@ -116,6 +116,18 @@ impl Manifest {
         }
     }
 
+    /// Returns what determines the flag keys of `owner_index`, whose `holders` these are. A withdrawn version
+    /// shares its number with its replacement, but may have other holders.
+    pub fn hash_holders(&self, owner_index: usize, holders: &Holders) -> [u8; 32] {
+        let get_key = |&index: &usize| self.members[index].keys.encryption;
+        let keys = [&holders.table, &holders.key]
+            .map(|indices| Vec::from_iter(indices.iter().map(get_key)));
+        hash_value(
+            "nilhaven v1 holders of flag keys",
+            &(&self.consortium, self.version, get_key(&owner_index), keys),
+        )
+    }
+
     /// Generates fresh mask seeds for `member`, encrypts them to their holders and signs them.
     pub fn generate_seeds(
         &self,
@@ -212,7 +224,10 @@ impl Manifest {
         Ok(MemberSecrets {
             sealing_key,
             seeds,
-            flag_keys: FlagKeys::derive(secret_key, &self.hash()),
+            flag_keys: FlagKeys::derive(
+                secret_key,
+                &self.hash_holders(index, &self.assign_holders()[index]),
+            ),
         })
     }
 

@@ -27,6 +27,8 @@ pub struct Consortium {
     pub cohort_indices: Vec<usize>,
     /// The holders of each member index.
     pub holders: Vec<Holders>,
+    /// [`Manifest::hash_holders`] for each member index.
+    holders_hashes: Vec<[u8; 32]>,
     /// Of each member's holders, those that had the other kind in an earlier version, under that
     /// kind. They answer from what they hold until the member, which may be absent, publishes again.
     pub former_holders: Vec<Holders>,
@@ -49,9 +51,13 @@ impl Consortium {
                 cohort_indices[member_index] = cohort_index;
             }
         }
+        let holders = manifest.assign_holders();
         Self {
             hash: manifest.hash(),
-            holders: manifest.assign_holders(),
+            holders_hashes: (holders.iter().enumerate())
+                .map(|(index, holders)| manifest.hash_holders(index, holders))
+                .collect(),
+            holders,
             former_holders: vec![Holders::default(); manifest.members.len()],
             manifest,
             cohorts,
@@ -100,6 +106,11 @@ impl Consortium {
         (holders.table).retain(|index| get_kind(index) == Some(HolderKind::Table));
         (holders.key).retain(|index| get_kind(index) == Some(HolderKind::Key));
         holders
+    }
+
+    /// Returns what determines the flag keys of `owner` in this version.
+    pub fn get_holders_hash(&self, owner: MemberId) -> Option<[u8; 32]> {
+        Some(self.holders_hashes[self.get_member_index(owner)?])
     }
 
     /// Returns the index of `member` in this version's member list.

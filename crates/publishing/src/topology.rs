@@ -33,6 +33,8 @@ pub(crate) struct Assignment {
     pub holders: BTreeMap<MemberId, (HolderKind, EncryptionPublicKey)>,
     /// A hash of `holders`.
     pub digest: [u8; 8],
+    /// See [`Manifest::hash_holders`]. Unlike `digest`, it changes with each manifest version.
+    pub holders_hash: [u8; 32],
     pub declared_capacity: u64,
 }
 
@@ -41,7 +43,6 @@ pub(crate) struct Assignment {
 pub struct Topology {
     pub(crate) consortium: String,
     pub(crate) manifest_version: u32,
-    pub(crate) manifest_hash: [u8; 32],
     pub(crate) aggregator_count: u8,
     pub(crate) majority: u32,
     pub(crate) min_responders: u16,
@@ -55,7 +56,9 @@ impl Topology {
     /// Indexes a valid `manifest`.
     pub fn new(manifest: &Manifest) -> Self {
         let mut owners = BTreeMap::new();
-        for (owner, indices) in manifest.members.iter().zip(manifest.assign_holders()) {
+        for (owner_index, indices) in manifest.assign_holders().into_iter().enumerate() {
+            let owner = &manifest.members[owner_index];
+            let holders_hash = manifest.hash_holders(owner_index, &indices);
             let mut holders = BTreeMap::new();
             for (kind, indices) in [
                 (HolderKind::Table, indices.table),
@@ -68,6 +71,7 @@ impl Topology {
             let hash = hash_value("nilhaven v1 holder assignment", &holders);
             let assignment = Assignment {
                 holders,
+                holders_hash,
                 digest: std::array::from_fn(|index| hash[index]),
                 declared_capacity: owner.declaration.table_capacity.unwrap_or(0),
             };
@@ -76,7 +80,6 @@ impl Topology {
         Self {
             consortium: manifest.consortium.clone(),
             manifest_version: manifest.version,
-            manifest_hash: manifest.hash(),
             aggregator_count: manifest.aggregator_count(),
             majority: manifest.threshold().into(),
             min_responders: manifest.min_responders,

@@ -49,7 +49,8 @@ fn build_owner(
     for token in (0..SAMPLE_COUNT).map(|_| Token(rng.random())) {
         tokens[select_shard(token.to_hash(), shard_count)].push(token);
     }
-    for (shard, tokens) in tokens.iter().enumerate() {
+    for (shard, tokens) in tokens.iter_mut().enumerate() {
+        tokens.truncate(SHARD_CAPACITY);
         let [start, end] =
             [shard, shard + 1].map(|shard| ((shard as u128) << 32).div_ceil(shard_count as u128));
         let mut entries: Vec<_> = (0..SHARD_CAPACITY)
@@ -61,7 +62,7 @@ fn build_owner(
                 )
             })
             .collect();
-        for (entry, token) in entries.iter_mut().zip(tokens) {
+        for (entry, token) in entries.iter_mut().zip(tokens.iter()) {
             entry.0 = token.to_hash();
         }
         shards.push(

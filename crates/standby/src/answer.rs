@@ -37,25 +37,25 @@ impl HolderKind {
 /// The one of an owner's [`FlagKeys`] that a holder has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeldFlagKey {
-    /// The hash of the manifest version that the key belongs to.
-    pub manifest_hash: [u8; 32],
+    /// See [`nilhaven_manifest::Manifest::hash_holders`].
+    pub holders_hash: [u8; 32],
     pub(crate) key: FactorKey,
 }
 
 impl HeldFlagKey {
-    /// Selects the key for the holders of `kind` from the owner's `flag_keys` under `manifest_hash`.
-    pub fn new(flag_keys: &FlagKeys, manifest_hash: [u8; 32], kind: HolderKind) -> Self {
+    /// Selects the key for the holders of `kind` from the owner's `flag_keys` under `holders_hash`.
+    pub fn new(flag_keys: &FlagKeys, holders_hash: [u8; 32], kind: HolderKind) -> Self {
         let key = match kind {
             HolderKind::Table => flag_keys.for_table_holders.clone(),
             HolderKind::Key => flag_keys.for_key_holders.clone(),
         };
-        Self { manifest_hash, key }
+        Self { holders_hash, key }
     }
 
     /// Generates a key that belongs to no manifest, for tests and benchmarks.
     pub fn generate(rng: &mut impl rand::CryptoRng) -> Self {
         Self {
-            manifest_hash: [0; 32],
+            holders_hash: [0; 32],
             key: FactorKey::generate(rng),
         }
     }

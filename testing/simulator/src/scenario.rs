@@ -148,7 +148,7 @@ impl Fixture {
                 MemberSecrets {
                     flag_keys: FlagKeys::derive(
                         &consortium.member_keys[index].encryption,
-                        &manifest.hash(),
+                        &manifest.hash_holders(index, &manifest.assign_holders()[index]),
                     ),
                     ..consortium.member_secrets[index].clone()
                 }

@@ -43,9 +43,9 @@ pub struct FlagKeys {
 }
 
 impl FlagKeys {
-    /// Derives the keys from `secret_key`, which all nodes of the member have.
-    pub fn derive(secret_key: &EncryptionSecretKey, manifest_hash: &[u8; 32]) -> Self {
-        let derive_key = |context| FactorKey(secret_key.derive_subkey(context, manifest_hash));
+    /// Derives the keys from `secret_key`, which all nodes of the member have, and a hash of the version and its holders.
+    pub fn derive(secret_key: &EncryptionSecretKey, holders_hash: &[u8; 32]) -> Self {
+        let derive_key = |context| FactorKey(secret_key.derive_subkey(context, holders_hash));
         Self {
             for_table_holders: derive_key("nilhaven flag key of table holders 1"),
             for_key_holders: derive_key("nilhaven flag key of key holders 1"),

@@ -240,10 +240,11 @@ impl OpenedBatch<'_> {
         versions: &Versions<MemberSecrets>,
     ) -> StandbyReply {
         let key_source = versions.get(self.batch.get_flag_key_version(request.owner));
-        let key_hash = key_source.map(|source| source.consortium.hash);
+        let key_hash =
+            key_source.and_then(|source| source.consortium.get_holders_hash(request.owner));
         let version = holdings.get(request.owner, request.version_id);
         let Some(version) =
-            version.filter(|version| Some(version.get_flag_key().manifest_hash) == key_hash)
+            version.filter(|version| Some(version.get_flag_key().holders_hash) == key_hash)
         else {
             return StandbyReply::UnknownVersion;
         };

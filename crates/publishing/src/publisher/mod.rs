@@ -308,7 +308,8 @@ impl Publisher {
     ) {
         let topology = &context.topology;
         let id = PayloadId(VersionId::generate(topology.manifest_version, &mut context.rng).0);
-        let flag_keys = FlagKeys::derive(&context.secret_key, &topology.manifest_hash);
+        let holders_hash = context.get_assignment().holders_hash;
+        let flag_keys = FlagKeys::derive(&context.secret_key, &holders_hash);
         let seed = VersionSeed::generate(&mut context.rng);
         let (session, sequence) = (self.session, self.next_sequence);
         self.next_sequence += 1;
@@ -316,7 +317,7 @@ impl Publisher {
             let metadata = Metadata::Version(VersionMetadata {
                 stamp: Stamp { session, sequence },
                 seed: seed.clone(),
-                flag_key: HeldFlagKey::new(&flag_keys, topology.manifest_hash, kind),
+                flag_key: HeldFlagKey::new(&flag_keys, holders_hash, kind),
                 unix_days: unix_days.clone(),
                 shards: self.shards.list_references(kind),
             });

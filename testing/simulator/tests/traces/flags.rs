@@ -161,7 +161,9 @@ fn a_live_member_uses_the_flag_keys_that_its_holders_have() {
                 );
                 let seeds = &cluster.fixture.member_secrets[usize::from(member.0)].seeds;
                 seeds.mask_contributions(&digest, scores.nonce, &batch.labels, &mut masks);
-                let held_flag = FlagKeys::derive(key, &first.hash()).derive_flags(&digest, 1)[0];
+                let index = usize::from(member.0);
+                let holders_hash = first.hash_holders(index, &first.assign_holders()[index]);
+                let held_flag = FlagKeys::derive(key, &holders_hash).derive_flags(&digest, 1)[0];
                 flag_count += u32::from((scores.values[0] - masks[0]).flag == held_flag);
             }
             _ => {}
