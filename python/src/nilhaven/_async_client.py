@@ -164,7 +164,7 @@ class AsyncClient:
         request = Request(
             "PUT", path, decode_outcome, {**encode_report(report), "revision": revision}
         )
-        return await self._pool.execute(request, self._report_policy)
+        return await self._execute(request)
 
     async def change_level(self, change: LevelChange) -> ReportOutcome:
         """Change a report's own level durably. The outcome is `amended`, or `duplicate` on a retry.
