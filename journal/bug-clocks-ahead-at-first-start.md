@@ -16,6 +16,9 @@ Only a source outside the consortium could tell the runs apart, and none of the 
 One special case has such a source: a member that joins while the clocks are wrong, beside members that started before. Their observed times would need a new message through the aggregators, and would let
 other members delay its expiry. That was not built.
 
+An independent reviewer, a model, checked the argument. It holds for a consortium's first start, where a refusal would stop every founding; that case is a limit in the README.
+It does not hold for the special case, which stays a known issue.
+
 [bug-guessed-time.md](bug-guessed-time.md) describes what happens once the clocks are corrected.
 
 **Test.** `first_start_with_clocks_ahead` in `tests/known_issues`, which is expected to fail.

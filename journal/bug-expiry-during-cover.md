@@ -1,4 +1,6 @@
-# Reports of a covered member do not expire (open)
+# Reports of a covered member do not expire
+
+This describes 0.5.0. Reports now expire at midnight under a cover; see [levels-by-day.md](levels-by-day.md).
 
 **Found by** a review of the manual's limits.
 

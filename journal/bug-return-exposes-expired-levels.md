@@ -11,6 +11,13 @@
 | Applying all expiry at shared instants, such as each hour, hides the member. | Only partly. It removes the coincidence with the return, but every report of every member would count for up to an hour after `expires_at`. That trades a leak for wrong answers. |
 | Delaying live answers to the published version hides writes. | Only partly. A coordinator chooses among several allowed versions, so batches would also need a common time, and an owner that withdraws its cover still tells its holders that it has just written. |
 
-Letting reports [expire during a cover](bug-expiry-during-cover.md) would only move the change: holders would see it coincide with another table of that owner.
+We expected that expiry during a cover would only move the change. That was wrong for midnight UTC, at which [all members now change together](levels-by-day.md).
+Decay and midnight expiry no longer show at a return within the tables' days, and neither does any expiry of an earlier day.
+
+| what remains | why |
+|---|---|
+| A return on the day of an expiry at another time | Hiding it would keep expired reports counting for a running member. |
+| A return after the tables' last day | The tables have four days. |
+| A cover within seconds of a write | See the table above. |
 
 **Test.** The known issue `return_exposes_expired_levels`.

@@ -1,4 +1,4 @@
-"""Reports that expire while their member is down still count in complete verdicts.
+"""Reports that expire while their member is down count in complete verdicts until midnight UTC.
 
 In the control, the member keeps running.
 """

@@ -1,13 +1,19 @@
-"""If all clocks are ahead at a member's first start, its reports expire early by that error.
+"""A member that first starts after all clocks have jumped ahead expires its reports early.
 
-In the control, the clocks jump after the first start.
+An older member knows the right time. In the control, the clocks jump after both first starts.
 """
 
 import importlib
 import sys
 import time
 
-from support.consortium import IS_CONTROL, REPOSITORY_DIRECTORY, VISIBILITY_DELAY_S, run_scenario
+from support.consortium import (
+    IS_CONTROL,
+    REPOSITORY_DIRECTORY,
+    VISIBILITY_DELAY_S,
+    run_scenario,
+    start_nodes,
+)
 from support.expiry import format_time
 from support.levels import get_sums, save_levels, wait_for_verdict
 
@@ -20,9 +26,12 @@ def find_violation(consortium):
     wall_clocks = importlib.import_module("promise_check.wall_clocks")
     clocks = wall_clocks.WallClocks(consortium.directory / "clocks")
     consortium.node_environment = clocks.create_environment("all")
-    clocks.set_offset("all", 0 if IS_CONTROL else CLOCK_ERROR_S)
-    consortium.start_cluster(member_count=2, min_responders=2)
+    consortium.generate_cluster(member_count=2, min_responders=2)
     querier, owner = consortium.members
+    start_nodes([node for node in consortium.list_nodes() if node not in owner.nodes])
+    time.sleep(VISIBILITY_DELAY_S)
+    clocks.set_offset("all", 0 if IS_CONTROL else CLOCK_ERROR_S)
+    start_nodes(owner.nodes)
     save_levels(owner, [4], expires_at=format_time(time.time() + LIFETIME_S))
     time.sleep(VISIBILITY_DELAY_S)
     clocks.set_offset("all", CLOCK_ERROR_S)

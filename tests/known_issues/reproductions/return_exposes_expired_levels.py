@@ -1,4 +1,4 @@
-"""The sums fall by one member's levels when it returns, because its reports expire only then.
+"""The sums fall by one member's levels if it returns on the day on which its reports expired.
 
 Its holders know which member they covered. In the control, the member stops after the expiry.
 """

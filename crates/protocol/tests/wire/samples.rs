@@ -259,6 +259,7 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
             Verdict::Clear
         )],
         counts: COUNTS,
+        may_include_expired: true,
         member_count: 40,
         min_responders: 20,
     };

@@ -126,12 +126,13 @@ impl Node {
             Outcome::Verdict {
                 identifiers,
                 counts,
+                may_include_expired,
                 member_count,
                 min_responders,
             } => Ok(QueryOutcome::Verdict {
                 responders: counts.live,
                 members_counted: counts.counted,
-                may_include_expired: counts.counted > counts.live,
+                may_include_expired,
                 member_count,
                 min_responders,
                 identifiers: identifiers

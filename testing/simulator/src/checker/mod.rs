@@ -14,7 +14,7 @@ use nilhaven_protocol::member::{AggregatorAddress, Outcome};
 use nilhaven_protocol::message::QueryShares;
 use nilhaven_protocol::query::{PerIdentifier, QueryKey};
 use nilhaven_protocol::tally::Tally;
-use nilhaven_protocol::value::{Ballot, Basis, Entry, MemberCounts, Proposal};
+use nilhaven_protocol::value::{Ballot, Basis, Entry, MemberCounts, Proposal, SumFormat};
 
 use self::attempts::AttemptLog;
 pub use self::attempts::Attempts;
@@ -390,6 +390,9 @@ impl Checker {
                 Some((counts, tallies)) => Outcome::Verdict {
                     identifiers: tallies.iter().map(classify).collect(),
                     counts: *counts,
+                    may_include_expired: counts.counted > counts.live
+                        && (value.basis.scoring.as_ref())
+                            .is_some_and(|scoring| scoring.format == SumFormat::WithFlags),
                     member_count: manifest.members.len() as u16,
                     min_responders,
                 },
