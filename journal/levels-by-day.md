@@ -64,3 +64,23 @@ By the independent reviewer of the design, a model.
 | A local midnight is not midnight UTC. | Such a mass expiry omits nobody, but still ends the cover for its duration. The manual says so. |
 
 ## Exact times under a cover
+
+A cover must compare the batch's time with a secret expiry time. The prototype, [expiry-prefixes.patch](patches/expiry-prefixes.patch), turns that into equality tests, which the words can do.
+It writes the second of the day in digits. Each digit gets one more table, with a correction under every prefix that is after the expiry, so that at most one of them matches.
+
+20,000 tokens were each looked up one second before their expiry, at it, and at a random time. No value was wrong, and 1 of 180,000 was undecodable.
+
+| digits | exact to | entries for each expiring token | bytes | tables in each answer |
+|---|---|---|---|---|
+| none, as built | a day | 0 | 0 | 2 |
+| 24 | an hour | 12.0 | 97 | 3 |
+| 24, 60, 60 | a second | 70.7 | 566 | 5 |
+| 8, 6, 6, 6, 5, 10 | a second | 17.5 | 148 | 8 |
+
+It works, but was not kept. By calculation from these figures:
+
+- An answer grows 2.5 to 4 times, from 596 bytes for each token and absent member. Every slow member's cover pays that within the deadline, since skipping the tables would show that it has no such expiry.
+- A retraction must cancel up to 141 entries, in deltas of these tables. That doubles the added tables again.
+- The largest member's 1.65 million tokens a day need 0.24 to 0.93 GB for each day. That size would tell holders its rate of expiry. Padded for all its tokens, the tables grow 22 to 84 times.
+
+Hourly columns in the cells need no further words, but 36 bytes for each token instead of 1.5, and are still not exact.

@@ -31,6 +31,8 @@ const MAX_INITIAL_EXPIRY_LAG_MS: i64 = 1_500;
 const DISCARD_DELAY_MS: u64 = 5_000;
 /// Commands in flight while more reports are due than one command expires.
 const MAX_PIPELINED_COMMANDS: usize = 16;
+/// The same while lookups do not wait for those reports. Leases and saves do wait for the commands.
+const MAX_BACKGROUND_COMMANDS: usize = 2;
 const TIME_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns the Unix times in milliseconds that the present may have, or `None` if the store's
@@ -240,7 +242,13 @@ pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
         if try_join_all(writes).await.is_err() {
             return;
         }
-        command_count = MAX_PIPELINED_COMMANDS.min(command_count * 2);
+        let are_lookups_waiting = machine.inspect_progress(|progress| {
+            (command.unix_time_ms).is_some_and(|time_ms| !is_valid_at(progress, time_ms, 0))
+        }) || node.expiry_check.is_failing();
+        command_count = match are_lookups_waiting {
+            true => MAX_PIPELINED_COMMANDS.min(command_count * 2),
+            false => MAX_BACKGROUND_COMMANDS,
+        };
         // A backlog that fills the pipeline may last, and only a discard survives a restart.
         if command_count == MAX_PIPELINED_COMMANDS {
             check_expiry(node, replica);
