@@ -35,7 +35,10 @@ Details that mattered:
 ## Which time
 
 The batch's timestamp alone would break P7: with all aggregators two days ahead, covers would hide tomorrow's expiries. Each node's own time alone would make holders disagree around
-every midnight. So a node takes the timestamp if it is within 30 s of its store's time, and otherwise the store's time. In doubt that is the earliest possible one, which hides nothing.
+every midnight. So a node takes the timestamp if it is within 30 s of its store's time, and otherwise the store's time.
+
+The first version took the earliest possible time whenever the time was in doubt. An independent tester's reproduction showed the mistake: all clocks stepped back just after an expiry, before the cursor
+had passed it, and the report counted again. The store's time follows monotonic clocks then, so it needs no such rule.
 
 ## What the verdict says
 

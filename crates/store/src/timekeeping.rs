@@ -47,8 +47,8 @@ pub(crate) struct ExpiryCheck {
     leader_offset_ms: AtomicU64,
     /// The boot time since which the check has failed, or 0.
     failing_since_ms: AtomicU64,
-    /// The earliest Unix time that the present may have, minus the boot time. 0 until it is known.
-    earliest_offset_ms: AtomicI64,
+    /// The store's Unix time, or else the earliest possible one, minus the boot time. 0 before the first check.
+    time_offset_ms: AtomicI64,
 }
 
 impl ExpiryCheck {
@@ -89,11 +89,11 @@ impl Store {
 
     /// Returns the time whose levels answer a batch with the timestamp `batch_unix_ms`. That is the
     /// timestamp, so that all members change their levels in the same batch, unless the store's time
-    /// contradicts it. A time that is in doubt counts as the earliest possible one, which hides no report.
+    /// contradicts it. An unknown time counts as the earliest possible one, which hides no report.
     pub fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
         let check = &self.inner.node.expiry_check;
-        let own_ms = get_boot_time_ms()
-            .saturating_add_signed(check.earliest_offset_ms.load(Ordering::Relaxed));
+        let own_ms =
+            get_boot_time_ms().saturating_add_signed(check.time_offset_ms.load(Ordering::Relaxed));
         match batch_unix_ms.abs_diff(own_ms) {
             ..=MAX_BATCH_OFFSET_MS => batch_unix_ms,
             _ => own_ms,
@@ -142,9 +142,9 @@ impl Store {
 pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
     let check = &node.expiry_check;
     let (time_range, time_ms) = (check.read_time_range(), node.get_unix_time_ms());
-    if let Some(earliest_ms) = time_range.as_ref().map(|range| *range.start()).or(time_ms) {
-        let offset_ms = earliest_ms.saturating_sub_unsigned(get_boot_time_ms());
-        check.earliest_offset_ms.store(offset_ms, Ordering::Relaxed);
+    if let Some(own_ms) = time_ms.or(time_range.as_ref().map(|range| *range.start())) {
+        let offset_ms = own_ms.saturating_sub_unsigned(get_boot_time_ms());
+        check.time_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
     let mut lag_ms = match node.is_ready() {
         true => MAX_EXPIRY_LAG_MS,

@@ -125,6 +125,10 @@ async fn batch_selects_the_time_only_while_the_store_agrees() {
     let batch_unix_ms = 10 * DAY_MS as u64 - 1;
     assert_eq!(store.resolve_time(batch_unix_ms), batch_unix_ms);
     store.set_time_range_source(Arc::new(|| Some(8 * DAY_MS..=10 * DAY_MS)));
+    // Wall clocks that step back cause such a doubt, and must revive no report.
+    set_time(store, 9 * DAY_MS);
+    wait_until("the store's time applies", || resolve_day(8) == 9).await;
+    store.set_unix_clock(Arc::new(|| None));
     wait_until("the earliest time applies", || resolve_day(10) == 8).await;
 }
 
