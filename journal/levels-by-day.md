@@ -45,6 +45,23 @@ had passed it, and the report counted again. The store's time follows monotonic 
 `may_include_expired` is true if any counted member is covered. A flag for "this owner has an expiry today", or for the identifier, would tell the querier about one member's reports.
 A flag for "the version is over 5 s old" would spare slow members, but misses a crash just after an expiry, and an expiry that waits behind midnight's backlog.
 
+## Measured
+
+Six members of one node and three aggregators. One member imported 825,000 reports with two identifiers and one expiry time. Another queried eight of those identifiers ten times a second, for 70 s after that time.
+Version 0.5.0 is a release build and the new code a development build, so the backlog's durations do not compare. The three clusters of each run shared a busy machine. A third run was void, because its import outlasted the expiry.
+
+| run | code | expiry | omitted | answers with an expired report | uncovered | backlog |
+|---|---|---|---|---|---|---|
+| 1, load average near 85 | 0.5.0 | midnight | over 65 s | 38, for 4.1 s | over 69 s | over 70 s |
+| | new | midnight | 0 | 0 | 0 | over 70 s |
+| | new | noon | 5.7 s | 0 | over 69 s | over 70 s |
+| 2, less load | 0.5.0 | midnight | 16.9 s | 39, for 4.1 s | 22.5 s | 21 s |
+| | new | midnight | 0 | 0 | 0 | 63 s |
+| | new | noon | 0 | 0 | 67 s | 66 s |
+
+In run 1 the leader kept 16 expiry commands in flight, for which a lease's renewal waits. That is the likely cause of the 5.7 s, so it now keeps 2 while no lookup depends on them.
+Run 2 had that change and less load, so it does not isolate the change's gain.
+
 ## Bugs on the way
 
 A test compares lookups, and shards plus changes, with a recomputation from the reports, over 1,500 random commands with clock jumps and restarts. It found two bugs that the example tests had passed:
