@@ -195,8 +195,8 @@ impl Client {
         classify_response: fn(&T) -> Disposition,
     ) -> Result<T, ClientError> {
         let call = self.pool.execute_call(options, |_, node| async move {
-            let body = node.send_request(request).await;
-            let result = body.and_then(|body| node.parse_json(&body));
+            let response = node.send_request(request).await;
+            let result = response.and_then(|response| node.parse_json(&response));
             let disposition = result
                 .as_ref()
                 .map_or_else(classify_error, classify_response);

@@ -19,6 +19,12 @@ use crate::{
     request::Request,
 };
 
+/// A response with a 2xx status.
+pub(crate) struct Success {
+    status: u16,
+    body: Bytes,
+}
+
 /// A client for one member node or aggregator. It never retries. Clones share connections.
 #[derive(Clone)]
 pub struct NodeClient {
@@ -152,6 +158,10 @@ impl NodeClient {
     }
 
     async fn fetch_bytes(&self, request: Request<'_>) -> Result<Bytes, ClientError> {
+        Ok(self.fetch_response(request).await?.body)
+    }
+
+    async fn fetch_response(&self, request: Request<'_>) -> Result<Success, ClientError> {
         let timeout = self.timeout;
         let result = tokio::time::timeout(timeout, self.send_request(&request)).await;
         result.map_err(|_| {
@@ -164,16 +174,20 @@ impl NodeClient {
         &self,
         request: Request<'_>,
     ) -> Result<T, ClientError> {
-        self.parse_json(&self.fetch_bytes(request).await?)
+        self.parse_json(&self.fetch_response(request).await?)
     }
 
     /// The parser's message is dropped because it can quote an identifier.
-    pub(crate) fn parse_json<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, ClientError> {
-        serde_json::from_slice(body).map_err(|_| self.create_unexpected_response(200))
+    pub(crate) fn parse_json<T: DeserializeOwned>(
+        &self,
+        response: &Success,
+    ) -> Result<T, ClientError> {
+        serde_json::from_slice(&response.body)
+            .map_err(|_| self.create_unexpected_response(response.status))
     }
 
-    /// Returns the body of a 2xx response. Has no time limit.
-    pub(crate) async fn send_request(&self, request: &Request<'_>) -> Result<Bytes, ClientError> {
+    /// Has no time limit.
+    pub(crate) async fn send_request(&self, request: &Request<'_>) -> Result<Success, ClientError> {
         let mut builder = self
             .connections
             .create_request(request.method.clone(), self.build_url(request));
@@ -198,7 +212,8 @@ impl NodeClient {
             .map(|seconds| Duration::from_secs(seconds.into()));
         let body = response.bytes().await.map_err(convert_error)?;
         if status.is_success() {
-            return Ok(body);
+            let status = status.as_u16();
+            return Ok(Success { status, body });
         }
         Err(match serde_json::from_slice::<Box<Problem>>(&body) {
             // API gateways have problem documents of their own, with the same fields.

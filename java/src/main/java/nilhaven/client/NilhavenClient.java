@@ -1,0 +1,258 @@
+package nilhaven.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * A client that spreads requests over one member's nodes. It is thread-safe: share one in the whole application.
+ *
+ * <p>A request that fails or is slow is sent to another node with the same ID, so a query has one answer and a report
+ * counts once. A call throws {@link ProblemException} if a node rejects the request, and {@link UnavailableException}
+ * if no attempt succeeds in time.
+ *
+ * <p>An {@code Async} method does not block, and its future fails with the same exceptions. Cancelling that future
+ * aborts the call. Callbacks run on the client's worker threads, and may block.
+ */
+public final class NilhavenClient implements AutoCloseable {
+    private final List<HttpTransport> transports;
+    private final NodePool pool;
+    private final Executor workers = ThreadEventLoop.createWorkerPool();
+    private final RetryPolicy queryPolicy;
+    private final RetryPolicy reportPolicy;
+    private final int provisionalRefusalRetries;
+    /** The calls in progress. Its lock also guards {@code isClosed}. */
+    private final Set<CompletableFuture<?>> calls = new HashSet<>();
+    private boolean isClosed;
+
+    NilhavenClient(ClientBuilder settings) {
+        transports = settings.urls.stream()
+                .map(url -> new HttpTransport(url, settings.token, settings.sslContext, workers))
+                .toList();
+        // Short-lived processes would otherwise all use the first node.
+        int firstIndex = ThreadLocalRandom.current().nextInt(transports.size());
+        pool = new NodePool(transports, new ThreadEventLoop(), settings.probeDelay, firstIndex);
+        queryPolicy = settings.queryPolicy;
+        reportPolicy = settings.reportPolicy;
+        provisionalRefusalRetries = settings.provisionalRefusalRetries;
+    }
+
+    /**
+     * Returns a builder with the default settings.
+     *
+     * @param urls the base URLs of all of the member's nodes; {@code http} is accepted only for a loopback host
+     * @param token an API token; surrounding whitespace, such as the last newline of a file, is ignored
+     */
+    public static ClientBuilder builder(List<String> urls, String token) {
+        return new ClientBuilder(urls, token);
+    }
+
+    /**
+     * Connects to every node, and returns how many answered that they are ready within {@code timeout}. Call it at
+     * startup, because a JVM's first request loads classes for longer than a payment can wait.
+     */
+    public int warmUp(Duration timeout) {
+        long deadline = pool.loop.getTime() + Durations.toBoundedNanos(Durations.requirePositive(timeout, "timeout"));
+        List<CompletableFuture<Boolean>> results = new ArrayList<>();
+        for (Transport transport : transports) {
+            CompletableFuture<Response> probe = transport.sendRequest(Request.PROBE);
+            Future<?> timer = pool.loop.scheduleAt(deadline, () -> probe.cancel(true));
+            results.add(probe.handle((response, error) -> {
+                timer.cancel(false);
+                return error == null && response.status() == 200 && response.body().strip().equals("ready");
+            }));
+        }
+        // Seeds the generator of query IDs, and loads the encoder.
+        Requests.forQuery(Query.of(new Identifier(IdentifierType.DEVICE, "")));
+        return (int) results.stream().filter(CompletableFuture::join).count();
+    }
+
+    /** Asks the consortium, and returns a verdict or a refusal. */
+    public QueryResponse query(Query query) {
+        return execute(Requests.forQuery(query));
+    }
+
+    /** See {@link #query}. */
+    public CompletableFuture<QueryResponse> queryAsync(Query query) {
+        return executeAsync(Requests.forQuery(query));
+    }
+
+    /**
+     * Saves {@code report} durably. Other content under its ID is the problem {@code report_id_conflict}. Under a
+     * retracted ID the outcome is {@link ReportOutcome#RETRACTED}, and nothing is saved.
+     */
+    public ReportOutcome saveReport(Report report) {
+        return execute(Requests.forSave(report));
+    }
+
+    /** See {@link #saveReport}. */
+    public CompletableFuture<ReportOutcome> saveReportAsync(Report report) {
+        return executeAsync(Requests.forSave(report));
+    }
+
+    /** Saves up to 1,000 reports, or none if one is invalid. A conflict is the outcome of its report. */
+    public List<ReportOutcome> saveReports(List<Report> reports) {
+        return execute(Requests.forBatch(reports));
+    }
+
+    /** See {@link #saveReports}. */
+    public CompletableFuture<List<ReportOutcome>> saveReportsAsync(List<Report> reports) {
+        return executeAsync(Requests.forBatch(reports));
+    }
+
+    /**
+     * Replaces a saved report. A {@code revision} that does not exceed the saved one, or a retracted ID, is the
+     * problem {@code report_id_conflict}.
+     */
+    public ReportOutcome amendReport(Report report, long revision) {
+        return execute(Requests.forAmendment(report, revision));
+    }
+
+    /** See {@link #amendReport}. */
+    public CompletableFuture<ReportOutcome> amendReportAsync(Report report, long revision) {
+        return executeAsync(Requests.forAmendment(report, revision));
+    }
+
+    /** Amends only a report's own level. */
+    public ReportOutcome changeLevel(LevelChange change) {
+        return execute(Requests.forLevelChange(change));
+    }
+
+    /** See {@link #changeLevel}. */
+    public CompletableFuture<ReportOutcome> changeLevelAsync(LevelChange change) {
+        return executeAsync(Requests.forLevelChange(change));
+    }
+
+    /** Changes up to 1,000 levels. A conflict or an unknown ID is the outcome of its change. */
+    public List<ReportOutcome> changeLevels(List<LevelChange> changes) {
+        return execute(Requests.forLevelChanges(changes));
+    }
+
+    /** See {@link #changeLevels}. */
+    public CompletableFuture<List<ReportOutcome>> changeLevelsAsync(List<LevelChange> changes) {
+        return executeAsync(Requests.forLevelChanges(changes));
+    }
+
+    /** Reads a report, or throws the problem {@code report_not_found} or {@code report_retracted}. */
+    public SavedReport getReport(String reportId) {
+        return execute(Requests.forRead(reportId));
+    }
+
+    /** See {@link #getReport}. */
+    public CompletableFuture<SavedReport> getReportAsync(String reportId) {
+        return executeAsync(Requests.forRead(reportId));
+    }
+
+    /** Retracts a report permanently. An unknown ID is the problem {@code report_not_found}, and is retracted too. */
+    public ReportOutcome retractReport(String reportId) {
+        return execute(Requests.forRetraction(reportId));
+    }
+
+    /** See {@link #retractReport}. */
+    public CompletableFuture<ReportOutcome> retractReportAsync(String reportId) {
+        return executeAsync(Requests.forRetraction(reportId));
+    }
+
+    /** Returns the member's reports in the order of their IDs. The stream fetches one page at a time. */
+    public Stream<SavedReport> listReports() {
+        return streamReports(Requests::forExport);
+    }
+
+    /** Returns one page of {@link #listReports}. {@code after} is null, or a {@link ReportPage#nextAfter}. */
+    public CompletableFuture<ReportPage> listReportsAsync(String after) {
+        return executeAsync(Requests.forExport(after));
+    }
+
+    /** Like {@link #listReports}, but returns only the reports on {@code identifier}. */
+    public Stream<SavedReport> searchReports(Identifier identifier) {
+        return streamReports(after -> Requests.forSearch(identifier, after));
+    }
+
+    /** Returns one page of {@link #searchReports}. {@code after} is null, or a {@link ReportPage#nextAfter}. */
+    public CompletableFuture<ReportPage> searchReportsAsync(Identifier identifier, String after) {
+        return executeAsync(Requests.forSearch(identifier, after));
+    }
+
+    /**
+     * Waits for the calls in progress. A later call throws {@link IllegalStateException}. The idle connections close
+     * with a later garbage collection, because JDK 17 cannot close an HTTP client.
+     */
+    @Override
+    public void close() {
+        CompletableFuture<Void> remaining;
+        synchronized (calls) {
+            isClosed = true;
+            remaining = CompletableFuture.allOf(calls.toArray(new CompletableFuture<?>[0]));
+        }
+        remaining.exceptionally(error -> null).join();
+        transports.forEach(HttpTransport::close);
+    }
+
+    private Stream<SavedReport> streamReports(Function<String, Request<ReportPage>> createRequest) {
+        Function<String, ReportPage> fetchPage = createRequest.andThen(this::execute);
+        return Stream.iterate(
+                        fetchPage.apply(null),
+                        Objects::nonNull,
+                        page -> page.nextAfter() == null ? null : fetchPage.apply(page.nextAfter()))
+                .flatMap(page -> page.reports().stream());
+    }
+
+    private <T> T execute(Request<T> request) {
+        CompletableFuture<T> call = startCall(request);
+        try {
+            return call.get();
+        } catch (InterruptedException error) {
+            call.cancel(true);
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("the thread was interrupted", error, request.queryId());
+        } catch (ExecutionException wrapper) {
+            if (wrapper.getCause() instanceof RuntimeException error) {
+                // The stack of the client's own thread would not show the caller.
+                if (error instanceof NilhavenException) {
+                    error.fillInStackTrace();
+                }
+                throw error;
+            }
+            throw new CompletionException(wrapper.getCause());
+        }
+    }
+
+    /** Keeps the application's callbacks off the event loop, where they would delay every call. */
+    private <T> CompletableFuture<T> executeAsync(Request<T> request) {
+        CompletableFuture<T> call = startCall(request);
+        CompletableFuture<T> result = new CompletableFuture<>();
+        call.handleAsync((value, error) ->
+                error == null ? result.complete(value) : result.completeExceptionally(error), workers);
+        result.whenComplete((value, error) -> call.cancel(true));
+        return result;
+    }
+
+    private <T> CompletableFuture<T> startCall(Request<T> request) {
+        RetryPolicy policy = request.isQuery() ? queryPolicy : reportPolicy;
+        CompletableFuture<T> call;
+        synchronized (calls) {
+            if (isClosed) {
+                throw new IllegalStateException("the client is closed");
+            }
+            call = new Call<>(pool, request, policy, provisionalRefusalRetries).start();
+            calls.add(call);
+        }
+        call.whenComplete((value, error) -> {
+            synchronized (calls) {
+                calls.remove(call);
+            }
+        });
+        return call;
+    }
+}

@@ -1,0 +1,113 @@
+"""Every client against real nodes."""
+
+import os
+import signal
+import time
+from datetime import UTC, datetime
+
+# A hedged attempt may save it first.
+SAVED = ("created", "duplicate")
+AMENDED = ("amended", "duplicate")
+
+
+def connect_to_member(driver, member, **settings):
+    defaults = {"token": member["api_token"], "hedge_delay_ms": 2000, "probe_delay_ms": 20}
+    driver.connect([node["url"] for node in member["nodes"]], **defaults | settings)
+
+
+def create_report(report_id, *identifiers):
+    fields = {"category": "mule_account", "confirmed_at": "2024-01-05T09:30:00Z"}
+    return {"report_id": report_id, "identifiers": list(identifiers), **fields}
+
+
+def create_email(driver, name):
+    return {"type": "email", "value": f"{name}.{driver.language}@example.org"}
+
+
+def wait_for_sums(driver, identifiers, expected_sums, **options):
+    """Returns the first payment with `expected_sums`, and its answer."""
+    deadline = time.monotonic() + 60
+    while True:
+        payment = {"payment_id": "payment-1", "created_at": datetime.now(UTC).isoformat()}
+        query = {"identifiers": identifiers, **payment, **options}
+        answer = driver.run_operation("query", **query)
+        if [entry.get("score_sum") for entry in answer.get("identifiers", [])] == expected_sums:
+            return query, answer
+        assert time.monotonic() < deadline, answer
+        time.sleep(0.05)
+
+
+def test_a_report_is_saved_amended_and_retracted(driver, members):
+    connect_to_member(driver, members[0])
+    suspect, victim = create_email(driver, "suspect"), create_email(driver, "victim")
+    report_id = f"{driver.language} 7/1+é😀?"
+    report = create_report(report_id, suspect, victim | {"role": "victim"})
+    report |= {"amount_minor": 2**40 + 1, "currency": "GBP", "level": 3}
+    report |= {"expires_at": "2999-01-01T00:00:00Z"}
+    assert driver.run_operation("save_report", **report) in SAVED
+    assert driver.run_operation("save_report", **report) == "duplicate"
+    driver.expect_error("report_id_conflict", "save_report", **report | {"category": "other"})
+    saved = driver.run_operation("get_report", report_id=report_id)
+    expected = report | {"state": "live", "revision": 1}
+    assert {name: saved[name] for name in expected} == expected
+    assert driver.run_operation("search_reports", **victim) == [report_id]
+    wait_for_sums(driver, [suspect, victim], [3, 0], require_complete=True)
+
+    revision = 2**41
+    amendment = report | {"level": 4, "revision": revision}
+    assert driver.run_operation("amend_report", **amendment) in AMENDED
+    driver.expect_error("report_id_conflict", "amend_report", **report, revision=2)
+    wait_for_sums(driver, [suspect], [4])
+    change = {"report_id": report_id, "revision": revision + 1, "level": None}
+    assert driver.run_operation("change_level", **change) in AMENDED
+    assert driver.run_operation("get_report", report_id=report_id).get("level") is None
+    levels = [change, change | {"report_id": "missing"}]
+    assert driver.run_operation("change_levels", levels=levels) == ["duplicate", "not_found"]
+
+    driver.run_operation("retract_report", report_id=report_id)
+    wait_for_sums(driver, [suspect], [0])
+    assert driver.run_operation("save_report", **report) == "retracted"
+    driver.expect_error("report_retracted", "get_report", report_id=report_id)
+
+
+def test_batches_are_listed_and_searched_across_pages(driver, members):
+    connect_to_member(driver, members[1])
+    email = create_email(driver, "bulk")
+    report_ids = [f"{driver.language} &+{index:04}" for index in range(1001)]
+    reports = [create_report(report_id, email) for report_id in report_ids]
+    assert set(driver.run_operation("save_reports", reports=reports[:1000])) <= set(SAVED)
+    batch = [reports[0] | {"category": "other"}, reports[1], reports[1000]]
+    assert driver.run_operation("save_reports", reports=batch)[:2] == ["conflict", "duplicate"]
+    listed_ids = driver.run_operation("list_reports")
+    assert [item for item in listed_ids if item.startswith(driver.language)] == report_ids
+    assert driver.run_operation("search_reports", **email) == report_ids
+
+
+def test_invalid_requests_name_the_cause(driver, members):
+    connect_to_member(driver, members[2], provisional_refusal_retries=8)
+    identifiers = [create_email(driver, "payee"), {"type": "iban", "value": "GB00"}]
+    error = driver.expect_error("invalid_identifier", "query", identifiers=identifiers)
+    assert error["field"] == "identifiers[1].value"
+    query, answer = wait_for_sums(driver, identifiers, [0, None], skip_invalid=True)
+    assert driver.run_operation("query", **query) == answer
+    others = [create_email(driver, "other")]
+    driver.expect_error(
+        "query_id_conflict", "query", identifiers=others, query_id=answer["query_id"]
+    )
+    connect_to_member(driver, members[2], token="wrong")
+    driver.expect_error("unauthorized", "get_report", report_id="missing")
+
+
+def test_calls_fail_over_from_a_paused_node(driver, members):
+    connect_to_member(driver, members[3])
+    email, process_id = create_email(driver, "failover"), members[3]["nodes"][0]["pid"]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        assert driver.run_operation("save_report", **create_report(driver.language, email)) in SAVED
+        # The rotation reaches the paused node within five calls.
+        for _ in range(5):
+            answer = driver.run_operation("query", identifiers=[create_email(driver, "payee")])
+            assert answer["min_responders"] == 4
+        wait_for_sums(driver, [create_email(driver, "payee")], [0])
+    finally:
+        os.kill(process_id, signal.SIGCONT)
