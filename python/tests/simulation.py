@@ -54,7 +54,7 @@ class SimulatedTransport:
     # The URL and the time of the first attempt, by query ID.
     first_attempts: dict[str, tuple[str, float]] = field(default_factory=dict)
 
-    async def send_request(self, method, url, path, body, timeout_s):
+    async def send_request(self, method, url, path, body, timeout_s, headers):
         if path == "/readyz":
             await self.nodes[url].wait_for_response(0.001)
             return Response(url, 200, 0, b"")

@@ -59,18 +59,29 @@ def start_nodes(driver):
 
 
 @pytest.fixture(scope="session")
-def members(tmp_path_factory):
-    """The members in cluster.json. Every verdict counts all of them."""
+def executable():
+    return Path(os.environ.get("NILHAVEN_BINARY", BUILD_DIRECTORY / "nilhaven")).resolve()
+
+
+@pytest.fixture(scope="session")
+def members(cluster_directory):
+    return json.loads((cluster_directory / "cluster.json").read_text())["members"]
+
+
+@pytest.fixture(scope="session")
+def cluster_directory(executable, tmp_path_factory):
+    """A running cluster, in which every verdict counts all members."""
     directory = tmp_path_factory.mktemp("cluster")
-    binary = os.environ.get("NILHAVEN_BINARY", BUILD_DIRECTORY / "nilhaven")
+    command = [executable, "cluster", "up", "--dir", directory]
+    environment = os.environ | {"NILHAVEN_LOG": "warn,nilhaven_trace=debug"}
     shape = ["--members=4", "--nodes-per-member=5", "--aggregators=3", "--min-responders=4"]
-    with subprocess.Popen([binary, "cluster", "up", "--dir", directory, *shape]) as launcher:
+    with subprocess.Popen(command + shape, env=environment) as launcher:
         try:
             deadline = time.monotonic() + STARTUP_TIMEOUT_S
             while not (directory / "cluster.json").exists():
                 assert launcher.poll() is None, "the launcher exited"
                 assert time.monotonic() < deadline, "the cluster did not become ready"
                 time.sleep(0.05)
-            yield json.loads((directory / "cluster.json").read_text())["members"]
+            yield directory
         finally:
             launcher.terminate()

@@ -1,7 +1,9 @@
 """Every client against real nodes."""
 
 import os
+import secrets
 import signal
+import subprocess
 import time
 from datetime import UTC, datetime
 
@@ -96,6 +98,25 @@ def test_invalid_requests_name_the_cause(driver, members):
     )
     connect_to_member(driver, members[2], token="wrong")
     driver.expect_error("unauthorized", "get_report", report_id="missing")
+
+
+def test_only_the_own_nodes_log_a_sampled_trace(driver, members, cluster_directory):
+    connect_to_member(driver, members[2])
+    unsampled_id, sampled_id = secrets.token_hex(16), secrets.token_hex(16)
+    query = {"identifiers": [create_email(driver, "payee")]}
+    driver.run_operation("query", **query, traceparent=f"00-{unsampled_id}-{'1' * 16}-00")
+    answer = driver.run_operation("query", **query, traceparent=f"00-{sampled_id}-{'1' * 16}-01")
+
+    def find_lines(text):
+        command = ["grep", "--recursive", text, "logs"]
+        return subprocess.run(command, cwd=cluster_directory, capture_output=True, text=True).stdout
+
+    deadline = time.monotonic() + 30
+    while answer["query_id"] not in (lines := find_lines(sampled_id)):
+        assert time.monotonic() < deadline, lines
+        time.sleep(0.05)
+    assert all("m02-" in line.split(":")[0] for line in lines.splitlines())
+    assert not find_lines(unsampled_id)
 
 
 def test_calls_fail_over_from_a_paused_node(driver, members):

@@ -108,6 +108,14 @@ def test_every_option_is_sent_and_a_payment_gets_no_query_id(driver, start_nodes
     assert request.headers["Authorization"] == "Bearer token"
 
 
+def test_every_attempt_has_the_traceparent_unless_it_is_unsendable(driver, start_nodes):
+    valid = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
+    for value, expected in [(valid, valid), (f"{valid}\n", None), ("é", None), (valid * 999, None)]:
+        group = start_nodes(RETRIED_REPLIES["not_ready"], SUCCESS)
+        assert driver.run_operation("query", **QUERY, traceparent=value) == VERDICT
+        assert [request.headers["traceparent"] for request in group.requests] == [expected] * 2
+
+
 def test_each_call_has_a_new_version_7_id_and_calls_rotate(driver, start_nodes):
     group = start_nodes(SUCCESS)
     start_ms = time.time_ns() // 1_000_000

@@ -1,9 +1,20 @@
 //! The body of `GET /v1/queries/{query_id}`. It has no identifier, no sum, and nothing of another member.
 
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::FaultCause;
+
+/// The body of `POST /v1/query-searches`: the fields from which a query's ID was derived.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentReference {
+    /// The query's `payment_id`.
+    pub payment_id: String,
+    /// The query's `created_at`, to the millisecond.
+    pub created_at: Timestamp,
+}
 
 /// What the member's nodes remember of one query ID.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

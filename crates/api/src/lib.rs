@@ -30,7 +30,7 @@ pub use erasure::{
     CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, TimeConfirmationReceipt,
     TimeConfirmationRequest,
 };
-pub use explanation::{QueryAttempt, QueryExplanation};
+pub use explanation::{PaymentReference, QueryAttempt, QueryExplanation};
 pub use fault::{Fault, FaultCause};
 pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};
 pub use identifier::{

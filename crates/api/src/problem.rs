@@ -39,9 +39,10 @@ macro_rules! define_problem_codes {
 
 define_problem_codes! {
     MalformedJson = "malformed_json", 400, "The body is not valid JSON";
+    IncompleteBody = "incomplete_body", 400, "The request ended before its body was complete";
     Unauthorized = "unauthorized", 401, "The bearer token is missing or wrong";
     Forbidden = "forbidden", 403, "The bearer token lacks the route's scope";
-    NotFound = "not_found", 404, "No such route";
+    NotFound = "not_found", 404, "The resource was not found";
     ReportNotFound = "report_not_found", 404, "No report has this ID";
     ReportRetracted = "report_retracted", 404, "The report was retracted";
     TokenNotFound = "token_not_found", 404, "No API token has this name";

@@ -57,7 +57,12 @@ async fn run_operation(
 ) -> Result<Value, ClientError> {
     let report_id = fields["report_id"].as_str().unwrap_or_default();
     Ok(match operation {
-        "query" => json!(client.query(&parse_value(fields)).await?),
+        "query" => {
+            let mut query = fields.clone();
+            query.as_object_mut().unwrap().remove("traceparent");
+            let (query, traceparent) = (parse_value(&query), fields["traceparent"].as_str());
+            json!(client.query_with_traceparent(&query, traceparent).await?)
+        }
         "save_report" => json!(client.save_report(&parse_value(fields)).await?.outcome),
         "save_reports" => list_fields(
             json!(client.save_reports(&parse_value(fields)).await?),

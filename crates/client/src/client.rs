@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use nilhaven_api::{
-    Identifier, QueryExplanation, QueryRequest, QueryResponse, ReportBatchRequest,
-    ReportBatchResponse, ReportPage, ReportReceipt, ReportRecord, ReportRequest, Status,
+    Identifier, PaymentReference, QueryExplanation, QueryRequest, QueryResponse,
+    ReportBatchRequest, ReportBatchResponse, ReportPage, ReportReceipt, ReportRecord,
+    ReportRequest, Status,
 };
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -14,6 +15,9 @@ use crate::{
     failover::{CallOptions, Disposition, NodePool, is_transient_status},
     request::Request,
 };
+
+/// Version 0 has 55 bytes, and later ones may add fields. An oversized header would fail the query.
+const MAX_TRACEPARENT_BYTES: usize = 512;
 
 /// A client for one member's nodes. Clones share connections and the nodes' health.
 #[derive(Clone)]
@@ -76,7 +80,16 @@ impl Client {
     /// Returns a verdict or a refusal. If `query` has neither `query_id` nor `payment_id`, one new
     /// query ID is used for all attempts.
     pub async fn query(&self, query: &QueryRequest) -> Result<QueryResponse, ClientError> {
-        let request = if query.query_id.is_none() && query.payment_id.is_none() {
+        self.query_with_traceparent(query, None).await
+    }
+
+    /// Like [`Self::query`], and sends the W3C header `traceparent`. A malformed value is ignored.
+    pub async fn query_with_traceparent(
+        &self,
+        query: &QueryRequest,
+        traceparent: Option<&str>,
+    ) -> Result<QueryResponse, ClientError> {
+        let mut request = if query.query_id.is_none() && query.payment_id.is_none() {
             let query_id = Some(create_query_id());
             Request::for_query(&QueryRequest {
                 query_id,
@@ -85,6 +98,10 @@ impl Client {
         } else {
             Request::for_query(query)
         };
+        request.traceparent = traceparent.filter(|value| {
+            value.len() <= MAX_TRACEPARENT_BYTES
+                && value.bytes().all(|byte| byte.is_ascii_graphic())
+        });
         let options = CallOptions {
             policy: self.query_policy,
             is_query: true,
@@ -167,6 +184,15 @@ impl Client {
     ) -> Result<QueryExplanation, ClientError> {
         let path = format!("v1/queries/{query_id}");
         self.execute(Request::new(Method::GET, &path)).await
+    }
+
+    /// Like [`Self::explain_query`], for a query with a `payment_id`. The token needs the scope `query`.
+    pub async fn explain_payment(
+        &self,
+        payment: &PaymentReference,
+    ) -> Result<QueryExplanation, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/query-searches").with_json(payment))
+            .await
     }
 
     /// Returns the status of any one node.

@@ -196,6 +196,9 @@ impl NodeClient {
                 .header(CONTENT_TYPE, "application/json")
                 .body(body.clone());
         }
+        if let Some(traceparent) = request.traceparent {
+            builder = builder.header("traceparent", traceparent);
+        }
         let convert_error = |source: reqwest::Error| {
             if !source.is_connect() {
                 self.connections.reset_connections();

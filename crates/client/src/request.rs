@@ -12,6 +12,7 @@ pub(crate) struct Request<'a> {
     pub path_segments: Vec<&'a str>,
     pub parameters: Vec<(&'static str, String)>,
     pub body: Option<Bytes>,
+    pub traceparent: Option<&'a str>,
 }
 
 impl<'a> Request<'a> {
@@ -21,6 +22,7 @@ impl<'a> Request<'a> {
             path_segments: path.split('/').collect(),
             parameters: Vec::new(),
             body: None,
+            traceparent: None,
         }
     }
 

@@ -116,7 +116,7 @@ fn check_size(byte_count: u64, max_bytes: usize) -> Result<(), Rejection> {
 async fn read_frame(incoming: &mut Incoming) -> Result<Option<Bytes>, Rejection> {
     let frame = incoming.frame().await.transpose().map_err(|error| {
         Rejection::new(
-            ProblemCode::MalformedJson,
+            ProblemCode::IncompleteBody,
             format!("the body is incomplete: {error}"),
         )
     })?;

@@ -21,6 +21,7 @@ mod response;
 mod routes;
 mod server;
 mod short_reads;
+mod trace_context;
 mod traffic;
 
 pub use backend::{

@@ -44,7 +44,11 @@ impl QueryIdResolver {
     }
 
     /// Aggregators see query IDs. The hash is keyed, so they cannot test guesses of `payment_id`.
-    fn derive_id(&self, payment_id: &str, created_at: Timestamp) -> Result<Uuid, FieldError> {
+    pub(crate) fn derive_id(
+        &self,
+        payment_id: &str,
+        created_at: Timestamp,
+    ) -> Result<Uuid, FieldError> {
         let length = payment_id.chars().count();
         if !(1..=MAX_ID_CHARACTERS).contains(&length) {
             let cause = format!("expected 1 to {MAX_ID_CHARACTERS} characters, found {length}");

@@ -1,5 +1,9 @@
 //! The `nilhaven` executable.
 
+// First, so that its macros replace the standard ones in the other modules.
+#[macro_use]
+mod printing;
+
 mod arguments;
 mod commands;
 mod connection;
@@ -50,7 +54,7 @@ struct Cli {
 fn main() -> ExitCode {
     abort_on_panic();
     let (mut log_guard, mut is_node) = (None, false);
-    let result = run_cli(&mut log_guard, &mut is_node);
+    let result = run_cli(&mut log_guard, &mut is_node).and_then(|()| printing::check_output());
     let exit_code = match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(_) => ExitCode::FAILURE,

@@ -1,6 +1,7 @@
 """The asyncio client for one member's nodes."""
 
 import os
+import re
 import secrets
 from collections.abc import AsyncIterator, Callable, Sequence
 from datetime import datetime
@@ -45,6 +46,8 @@ T = TypeVar("T")
 DEFAULT_QUERY_POLICY = RetryPolicy(timeout_s=1.0, attempt_timeout_s=0.3)
 # Long enough for the member's store to elect a new leader.
 DEFAULT_REPORT_POLICY = RetryPolicy(timeout_s=15.0, attempt_timeout_s=5.0, hedge_delay_s=2.0)
+# Any other value could fail the query. The node checks the format.
+SENDABLE_TRACEPARENT = re.compile("[!-~]{1,512}")
 
 
 class AsyncClient:
@@ -102,6 +105,7 @@ class AsyncClient:
         deadline_ms: int | None = None,
         skip_invalid: bool = False,
         require_complete: bool = False,
+        traceparent: str | None = None,
     ) -> VerdictResponse | Refusal:
         """Ask the consortium about 1 to 8 identifiers.
 
@@ -112,6 +116,8 @@ class AsyncClient:
         instead of raising `ProblemError`, unless none is valid.
 
         With `require_complete`, a provisional `Refusal` replaces a verdict that omits a member.
+
+        `traceparent` is sent as the W3C header of that name. A malformed value is ignored.
         """
         if query_id is None and payment_id is None:
             query_id = create_query_id()
@@ -124,9 +130,12 @@ class AsyncClient:
             "skip_invalid": skip_invalid or None,
             "require_complete": require_complete or None,
         }
+        headers = None
+        if traceparent and SENDABLE_TRACEPARENT.fullmatch(traceparent):
+            headers = {"traceparent": traceparent}
         pool = await self._pools.get_pool()
         return await pool.execute(
-            Request("POST", "/v1/verdicts", decode_query_response, drop_none(body)),
+            Request("POST", "/v1/verdicts", decode_query_response, drop_none(body), headers),
             self._query_policy,
             is_query=True,
             get_provisional_cause=get_provisional_cause,

@@ -102,7 +102,7 @@ class NodePool:
         async def send_attempt(node: Node) -> Outcome:
             sent_at[node] = time.monotonic()
             return await self._send_request(
-                node, request.method, request.path, body, policy.attempt_timeout_s
+                node, request.method, request.path, body, policy.attempt_timeout_s, request.headers
             )
 
         def find_hedge_time(node: Node, started_at: float) -> float:
@@ -184,10 +184,18 @@ class NodePool:
         raise UnavailableError(message) from last_error
 
     async def _send_request(
-        self, node: Node, method: str, path: str, body: bytes | None, timeout_s: float
+        self,
+        node: Node,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+        headers: dict[str, str] | None = None,
     ) -> Outcome:
         try:
-            response = await self._transport.send_request(method, node.url, path, body, timeout_s)
+            response = await self._transport.send_request(
+                method, node.url, path, body, timeout_s, headers
+            )
         except ConnectionError as error:
             node.is_unreachable = True
             return error

@@ -32,6 +32,7 @@ class Request(Generic[T]):
     path: str
     decode: Callable[[JsonObject], T]
     body: JsonObject | None = None
+    headers: dict[str, str] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -146,7 +147,13 @@ class Transport:
             closing.add_done_callback(self._closings.discard)
 
     async def send_request(
-        self, method: str, url: str, path: str, body: bytes | None, timeout_s: float
+        self,
+        method: str,
+        url: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+        headers: dict[str, str] | None = None,
     ) -> Response:
         """Raise `ConnectionError` if no complete response arrives within `timeout_s`."""
         if url not in self._pools:
@@ -158,6 +165,7 @@ class Transport:
                 method,
                 URL(url + path, encoded=True),
                 data=body,
+                headers=headers,
                 timeout=aiohttp.ClientTimeout(total=timeout_s if timeout_s < math.inf else None),
                 allow_redirects=False,
             ) as response:

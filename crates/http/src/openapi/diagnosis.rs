@@ -1,12 +1,14 @@
 //! The operation that explains a query, and the schemas of explanations and faults.
 
-use nilhaven_api::FaultCause;
 use nilhaven_api::ProblemCode::{InvalidRequest, NotFound};
+use nilhaven_api::limits::MAX_ID_CHARACTERS;
+use nilhaven_api::{FaultCause, Scope};
 use serde_json::{Value, json};
 
 use super::paths::Operation;
 use super::schemas::{
-    allow_null, describe_array, describe_count, describe_enum, describe_object, describe_type,
+    allow_null, describe_array, describe_count, describe_enum, describe_object, describe_request,
+    describe_timestamp, describe_type,
 };
 
 pub(super) fn build_paths() -> Value {
@@ -17,7 +19,15 @@ pub(super) fn build_paths() -> Value {
     .with_json(200, "What the member's nodes remember.", "QueryExplanation")
     .with_problems(&[InvalidRequest, NotFound]);
     let parameter = json!({"name": "query_id", "in": "path", "required": true, "schema": {"type": "string", "format": "uuid"}});
-    json!({"/v1/queries/{query_id}": {"parameters": [parameter], "get": explain.build()}})
+    let search = Operation::new("explainPayment", "Explain a recent query by its payment ID")
+        .with_scope(Scope::Query)
+        .with_body("PaymentReference")
+        .with_json(200, "What the member's nodes remember.", "QueryExplanation")
+        .with_problems(&[NotFound]);
+    json!({
+        "/v1/queries/{query_id}": {"parameters": [parameter], "get": explain.build()},
+        "/v1/query-searches": {"post": search.build()},
+    })
 }
 
 pub(super) fn build_schemas() -> Value {
@@ -45,7 +55,12 @@ pub(super) fn build_schemas() -> Value {
         "attempts": describe_array("QueryAttempt"),
         "unreachable_nodes": {"type": "array", "items": describe_type("string", "A node that could not be asked.")},
     });
+    let payment = json!({
+        "payment_id": {"type": "string", "minLength": 1, "maxLength": MAX_ID_CHARACTERS},
+        "created_at": describe_timestamp("The query's `created_at`, to the millisecond."),
+    });
     json!({
+        "PaymentReference": describe_request(payment, &[]),
         "Fault": describe_object(fault, &["member"]),
         "QueryAttempt": describe_object(attempt, &[]),
         "QueryExplanation": describe_object(explanation, &[]),

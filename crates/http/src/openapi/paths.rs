@@ -55,6 +55,7 @@ impl Operation {
     pub(super) fn with_body_problems(self) -> Self {
         self.with_problems(&[
             MalformedJson,
+            IncompleteBody,
             RequestTimeout,
             BodyTooLarge,
             UnsupportedEncoding,

@@ -139,7 +139,14 @@ impl<B: MemberBackend> MemberRouter<B> {
                 let (_, body) = authorizer.guard_body(request, Access::Status).await?;
                 normalize_request(body).await
             }
-            (_, "/v1/normalizations", _) => Ok(reject_method("POST")),
+            (&Method::POST, "/v1/query-searches", _) => {
+                // Only a token that can query may link a payment to the ID that aggregators see.
+                let (_, body) = authorizer
+                    .guard_body(request, Access::WithoutStore(Scope::Query))
+                    .await?;
+                explanations::explain_payment(&*self.backend, &self.verdicts.resolver, body).await
+            }
+            (_, "/v1/normalizations" | "/v1/query-searches", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/report-searches", _) => {
                 let uri = request.uri().clone();
                 let (caller, body) = authorizer

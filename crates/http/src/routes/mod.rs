@@ -32,6 +32,7 @@ use crate::body::RequestBody;
 use crate::connection_table::{Budget, MemoryCharge};
 use crate::json::redact_name;
 use crate::response::{Rejection, Response, charge_response};
+use crate::trace_context::TraceContext;
 
 /// The log target of the lines that say which token read or erased reports, or changed tokens.
 /// A write is logged before it starts, because one that fails or is cancelled may still take effect.
@@ -53,13 +54,19 @@ pub(crate) async fn answer_request(router: Arc<impl Router>, mut request: Reques
     if is_head {
         *request.method_mut() = Method::GET;
     }
+    let mut trace_context = None;
     let result = match request.uri().path() {
-        "/v1/verdicts" | "/healthz" | "/readyz" | "/readyz/queries" => {
+        "/v1/verdicts" => {
+            trace_context = TraceContext::from_headers(request.headers());
             router.route_request(request).await
         }
+        "/healthz" | "/readyz" | "/readyz/queries" => router.route_request(request).await,
         _ => Box::pin(route_in_background(router, request)).await,
     };
     let mut response = result.unwrap_or_else(Rejection::into_response);
+    if let Some(trace_context) = trace_context {
+        trace_context.record_response(&mut response);
+    }
     if is_head {
         *response.body_mut() = Either::Left(Full::default());
     }

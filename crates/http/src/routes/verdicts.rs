@@ -29,7 +29,7 @@ struct PreparedQuery {
 
 pub(super) struct VerdictRoutes<B> {
     backend: Arc<B>,
-    resolver: QueryIdResolver,
+    pub(super) resolver: QueryIdResolver,
     metrics: Arc<RequestMetrics>,
     pub(super) traffic: TrafficLog,
 }

@@ -18,6 +18,7 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/staged-batches",
         "POST /v1/staged-batches/commit",
         "POST /v1/normalizations",
+        "POST /v1/query-searches",
         "POST /v1/report-searches",
         "POST /v1/report-purges",
         "POST /v1/compactions",

@@ -5,6 +5,7 @@ mod backend;
 mod body_memory;
 mod client;
 mod connections;
+mod diagnosis;
 mod http2;
 mod isolation;
 mod normalization;

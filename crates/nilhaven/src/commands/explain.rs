@@ -1,15 +1,24 @@
 //! `nilhaven explain`: shows the path, the times and the cause of a recent query.
 
-use nilhaven_client::api::QueryAttempt;
+use jiff::Timestamp;
+use nilhaven_client::api::{PaymentReference, QueryAttempt};
 use uuid::Uuid;
 
+use super::query::parse_creation_time;
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{join_untrusted_lines, print_result};
 
 #[derive(clap::Args)]
 pub struct ExplainArgs {
     /// The `query_id` of a verdict or a refusal.
-    query_id: Uuid,
+    #[arg(required_unless_present = "payment_id", conflicts_with_all = ["payment_id", "created_at"])]
+    query_id: Option<Uuid>,
+    /// The query's `payment_id`, instead of its query ID. The token needs the scope `query`.
+    #[arg(long, value_name = "ID", requires = "created_at")]
+    payment_id: Option<String>,
+    /// The query's `created_at`, to the millisecond.
+    #[arg(long, value_name = "TIME", requires = "payment_id", value_parser = parse_creation_time)]
+    created_at: Option<Timestamp>,
     /// Print the explanation as JSON.
     #[arg(long)]
     json: bool,
@@ -19,7 +28,21 @@ pub struct ExplainArgs {
 
 pub fn run_explain(args: ExplainArgs) -> anyhow::Result<()> {
     let client = args.connection.create_client()?;
-    let explanation = block_on(async { Ok(client.explain_query(args.query_id).await?) })?;
+    let explanation = block_on(async {
+        Ok(
+            match (args.query_id, args.payment_id.zip(args.created_at)) {
+                (Some(query_id), _) => client.explain_query(query_id).await?,
+                (_, Some((payment_id, created_at))) => {
+                    let payment = PaymentReference {
+                        payment_id,
+                        created_at,
+                    };
+                    client.explain_payment(&payment).await?
+                }
+                (None, None) => unreachable!("clap requires a query ID or a payment"),
+            },
+        )
+    })?;
     let mut lines = Vec::from_iter(explanation.attempts.iter().flat_map(format_attempt));
     lines.extend(
         (explanation.unreachable_nodes.iter()).map(|name| format!("{name} could not be asked")),

@@ -103,7 +103,7 @@ pub struct QueryArgs {
 }
 
 /// The library's error would quote `text`, which may be a misplaced identifier.
-fn parse_creation_time(text: &str) -> anyhow::Result<Timestamp> {
+pub fn parse_creation_time(text: &str) -> anyhow::Result<Timestamp> {
     (text.parse().ok()).context("expected a time with an offset, such as 2024-01-31T09:30:00Z")
 }
 

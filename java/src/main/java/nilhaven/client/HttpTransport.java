@@ -103,6 +103,7 @@ final class HttpTransport implements Transport {
     private HttpRequest buildRequest(Request<?> request) {
         HttpRequest.Builder builder =
                 HttpRequest.newBuilder(URI.create(url + request.path())).header("Authorization", authorization);
+        request.headers().forEach(builder::header);
         if (request.body() == null) {
             return builder.method(request.method(), HttpRequest.BodyPublishers.noBody()).build();
         }

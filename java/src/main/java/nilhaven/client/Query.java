@@ -3,15 +3,22 @@ package nilhaven.client;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** An immutable query about 1 to 8 identifiers. Without an ID, each call creates one for all of its attempts. */
 public final class Query {
-    private final JsonObject body;
+    /** Any other value could fail the query. The node checks the format. */
+    private static final Pattern SENDABLE_TRACEPARENT = Pattern.compile("[!-~]{1,512}");
 
-    private Query(JsonObject body) {
+    private final JsonObject body;
+    private final Map<String, String> headers;
+
+    private Query(JsonObject body, Map<String, String> headers) {
         this.body = body;
+        this.headers = headers;
     }
 
     public static Query of(Identifier... identifiers) {
@@ -20,7 +27,7 @@ public final class Query {
 
     public static Query of(List<Identifier> identifiers) {
         List<JsonObject> encoded = identifiers.stream().map(Requests::encodeIdentifier).toList();
-        return new Query(JsonObject.EMPTY.with("identifiers", encoded));
+        return new Query(JsonObject.EMPTY.with("identifiers", encoded), Map.of());
     }
 
     /** Sets an ID from {@link QueryIds#createQueryId}. Every call with that ID has the same final answer. */
@@ -49,6 +56,12 @@ public final class Query {
         return withField("require_complete", requireComplete);
     }
 
+    /** Sets the W3C header of that name. A null or malformed value is ignored. */
+    public Query withTraceparent(String traceparent) {
+        boolean isSendable = traceparent != null && SENDABLE_TRACEPARENT.matcher(traceparent).matches();
+        return new Query(body, isSendable ? Map.of("traceparent", traceparent) : Map.of());
+    }
+
     /** Returns this query with a new query ID, unless it has an ID. */
     Query assignId() {
         return body.has("query_id") || body.has("payment_id") ? this : withQueryId(QueryIds.createQueryId());
@@ -58,7 +71,11 @@ public final class Query {
         return body;
     }
 
+    Map<String, String> getHeaders() {
+        return headers;
+    }
+
     private Query withField(String name, Object value) {
-        return new Query(body.with(name, value));
+        return new Query(body.with(name, value), headers);
     }
 }

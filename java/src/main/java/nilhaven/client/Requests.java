@@ -15,7 +15,8 @@ final class Requests {
         JsonObject body = query.assignId().getBody();
         UUID queryId = body.has("query_id") ? UUID.fromString(body.getString("query_id")) : null;
         String json = JsonWriter.formatValue(body);
-        return new Request<>("POST", Request.QUERY_PATH, json, Responses::decodeQueryResponse, queryId);
+        return new Request<>(
+                "POST", Request.QUERY_PATH, query.getHeaders(), json, Responses::decodeQueryResponse, queryId);
     }
 
     static Request<ReportOutcome> forSave(Report report) {

@@ -82,7 +82,8 @@ public final class ConformanceDriver {
     }
 
     private static Query createQuery(JsonObject fields) {
-        Query query = Query.of(fields.getList("identifiers", Responses::decodeIdentifier));
+        Query query = Query.of(fields.getList("identifiers", Responses::decodeIdentifier))
+                .withTraceparent(fields.getStringOrNull("traceparent"));
         if (fields.has("query_id")) {
             query = query.withQueryId(UUID.fromString(fields.getString("query_id")));
         }
