@@ -21,7 +21,8 @@ from nilhaven import (
 )
 
 DEVICE = [Identifier("device", "d-17")]
-POLICY = RetryPolicy(timeout_s=20, attempt_timeout_s=10)
+# A hedge on a slow machine would consume a scripted response. test_hedging.py covers hedges.
+POLICY = RetryPolicy(timeout_s=20, attempt_timeout_s=10, hedge_delay_s=20)
 QUERY_ID = "01943f2e-7c00-7abc-8def-0123456789ab"
 REFUSAL = {"query_id": QUERY_ID, "status": "not_enough_members", "min_responders": 2}
 PROVISIONAL = (200, {**REFUSAL, "final": False, "cause": "overloaded"}, {})
