@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 from port_ranges import lock_ports
+from record_release import OTHER_FORMS, create_report
 from stored_cluster import MEMBER_COUNT, PORT_COUNT, StoredCluster
 from support.consortium import list_devices, wait_until
 
@@ -39,6 +40,13 @@ def wait_for_ports(base_port):
             return locks.pop_all()
 
     return wait_until(try_lock_ports, f"the ports from {base_port} are free", timeout_s=300)
+
+
+def wait_for_flags(gateway, identifiers, flag_count):
+    wait_until(
+        lambda: {result["flagged_by"] for result in gateway.get_sums(identifiers)} == {flag_count},
+        f"{flag_count} members flag each of {identifiers}",
+    )
 
 
 def check_exports(cluster, recording):
@@ -100,11 +108,33 @@ def check_retractions(cluster, recording):
         node = cluster.list_member_nodes(index)[2]
         node.send_request("DELETE", f"/v1/reports/{report['report_id']}").raise_for_status()
     identifiers = [report["identifiers"][0] for report in reports]
-    gateway = cluster.nodes["m01-0"]
-    wait_until(
-        lambda: all(result["flagged_by"] == 0 for result in gateway.get_sums(identifiers)),
-        "the retracted identifiers are clear",
-    )
+    wait_for_flags(cluster.nodes["m01-0"], identifiers, 0)
+
+
+def check_device_forms(cluster, recording):
+    """Repeats, finds and retracts the reports whose devices were saved in a former form."""
+    node, gateway = cluster.nodes["m00-1"], cluster.nodes["m01-0"]
+    exported = recording["members"][0]["export"]["reports"]
+    reports = [report for report in exported if report["report_id"].startswith("form-")]
+    assert reports, "the fixture has no device in a former form"
+    for report in reports:
+        report_id = report["report_id"]
+        identifiers = list_devices([list(OTHER_FORMS)[int(report_id.removeprefix("form-"))]])
+        request = {key: report[key] for key in create_report(report_id, identifiers)}
+        retry = node.send_request("POST", "/v1/reports", request | {"identifiers": identifiers})
+        assert retry.json().get("outcome") == "duplicate", retry.text
+        search = node.send_request("POST", "/v1/report-searches", {"identifier": identifiers[0]})
+        assert [found["report_id"] for found in search.json()["reports"]] == [report_id]
+        node.send_request("DELETE", f"/v1/reports/{report_id}").raise_for_status()
+    wait_for_flags(gateway, list_devices(recording["other_forms"]), 0)
+
+
+def check_new_reports(cluster):
+    identifiers = list_devices(["reported-after-the-upgrade"])
+    for index in range(MEMBER_COUNT):
+        node, report = cluster.list_member_nodes(index)[0], create_report("new", identifiers)
+        assert node.send_request("POST", "/v1/reports", report).ok, node.name
+    wait_for_flags(cluster.nodes["m01-0"], identifiers, MEMBER_COUNT)
 
 
 def check_cover(cluster, recording):
@@ -148,4 +178,6 @@ def test_stored_data_opens_whole(release, tmp_path, clock_library):
         check_exports(cluster, recording)
         check_access(cluster, recording)
         check_retractions(cluster, recording)
+        check_device_forms(cluster, recording)
+        check_new_reports(cluster)
         check_stored_answers(cluster, recording)
