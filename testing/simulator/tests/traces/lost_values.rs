@@ -1,6 +1,7 @@
 //! More bad disks than the fault model allows. No query ID may open a second value, and verdicts must resume.
 
 use nilhaven_manifest::MemberId;
+use nilhaven_protocol::log_history::{Restart, RestartId};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{AggregatorMessage, MemberMessage, Rejection};
 use nilhaven_protocol::query::MAX_FUTURE_MS;
@@ -383,4 +384,72 @@ fn process_that_gateways_have_retired_recovers_again_without_a_query() {
     cluster.run_for(2 * SECOND);
     decide_request(&mut cluster, QUERIER);
     assert_eq!(cluster.check_history(), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "the query ID has a second value")]
+fn known_issue_a_gateway_without_a_record_answers_before_the_loss_reports_arrive() {
+    let mut cluster = start_system(1);
+    let request = decide_request(&mut cluster, QUERIER);
+    // The other members run and find the loss, but their reports are late.
+    cluster.hold_frames(|frame| {
+        matches!(&frame.message, Message::Member(MemberMessage::Ping(ping))
+            if !ping.lost_timestamps.list_ranges().is_empty())
+    });
+    restart_querier(&mut cluster, Replaced);
+    restart_together(&mut cluster, &A[..3], Replaced);
+    assert_no_second_value(&mut cluster, request, 5 * SECOND);
+}
+
+#[track_caller]
+fn assert_answer_is_retained(cluster: &mut Cluster, request: Request) {
+    let outcome = run_request(cluster, request);
+    assert!(
+        matches!(outcome, Outcome::Verdict { .. }),
+        "a retry gets {outcome:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a retry gets Rejected(Expired)")]
+fn known_issue_an_aggregator_that_feigns_a_loss_once_expires_the_earlier_ids() {
+    let mut cluster = start_system(1);
+    let request = decide_request(&mut cluster, QUERIER);
+    cluster.alter_frames(|frame| {
+        if let Message::Aggregator(AggregatorMessage::Status(status)) = &mut frame.message
+            && let Some(history) = status.log.as_mut().and_then(|log| log.history.as_mut())
+            && frame.sender == A[2]
+        {
+            std::sync::Arc::make_mut(history).insert_restart(&Restart {
+                id: RestartId {
+                    epoch: 100,
+                    run_id: 1,
+                },
+                sources: Vec::new(),
+                is_complete: true,
+            });
+        }
+    });
+    cluster.restart_node(A[2], ProcessKilled);
+    cluster.run_for(2 * SECOND);
+    cluster.kill_node(A[2]);
+    cluster.run_for(EXPIRY_TIME);
+    decide_request(&mut cluster, QUERIER);
+    assert_answer_is_retained(&mut cluster, request);
+}
+
+#[test]
+#[should_panic(expected = "a retry gets Rejected(Unavailable)")]
+fn known_issue_two_members_that_feign_a_loss_stop_the_queries_of_all() {
+    let mut cluster = start_system(1);
+    let request = decide_request(&mut cluster, QUERIER);
+    cluster.alter_frames(|frame| {
+        if let Message::Member(MemberMessage::Ping(ping)) = &mut frame.message
+            && is_node_of(frame.sender, &[0, 1])
+        {
+            ping.lost_timestamps.insert_range(0..u64::MAX);
+        }
+    });
+    cluster.run_for(2 * SECOND);
+    assert_answer_is_retained(&mut cluster, request);
 }
