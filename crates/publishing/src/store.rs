@@ -42,7 +42,7 @@ pub struct Changes {
     pub token_count: u64,
     /// Consecutive ranges of all buckets, each with its committed label if it has one.
     pub shards: Vec<(Range<u16>, Option<ShardLabel>)>,
-    /// The ranges whose shards stay usable, but must be rebuilt for the commit of an import.
+    /// The ranges whose shards stay usable, but must be rebuilt for the commit of an import, or for coming days.
     pub outdated_shards: Vec<Range<u16>>,
     /// The days from the store's current one for which every shard has levels.
     pub unix_days: RangeInclusive<u32>,

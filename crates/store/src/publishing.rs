@@ -6,16 +6,21 @@ use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 use nilhaven_crypto::TokenHash;
-use nilhaven_standby::DayLevels;
+use nilhaven_standby::{DAY_COUNT, DayLevels};
 
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{LogPosition, Operation};
 use crate::recovery::history::confirm_history;
+use crate::storage::schema::Progress;
 use crate::storage::shards::{
     BUCKET_COUNT, Build, BuildId, ShardLabel, convert_to_prefixes, is_valid_range,
 };
 use crate::storage::state::State;
+use crate::storage::timeline::DAY_MS;
 use crate::store::Store;
+
+/// The time in which a running publisher rebuilds every shard.
+const ROTATION_PERIOD_MS: i64 = 3_600_000;
 
 /// Decides, on the leader, when the reports or retractions at a log position may be acknowledged.
 /// The second argument is whether they are part of a bulk import. `false` means that another leader must decide.
@@ -29,7 +34,8 @@ pub struct Changes {
     pub token_count: u64,
     /// Ascending ranges that cover all buckets. A range without a label must be built.
     pub shards: Vec<(Range<u16>, Option<ShardLabel>)>,
-    /// The ranges whose shards are valid, but hide staged reports that are being committed.
+    /// The ranges whose shards are valid, but hide staged reports that are being committed, or have missed a
+    /// day's rotation and so lack coming days.
     pub outdated_shards: Vec<Range<u16>>,
     /// The days from the current one for which every shard has levels. Those of other days are arbitrary.
     pub unix_days: RangeInclusive<u32>,
@@ -141,7 +147,8 @@ impl Store {
         if current.progress.get_usable_scorer().is_none() || current.state.has_expiry_backlog() {
             return Err(StoreError::UnknownLevels);
         }
-        let read = move || current.state.read_changes(limit);
+        let unix_time_ms = self.inner.node.expiry_check.get_unix_ms() as i64;
+        let read = move || current.state.read_changes(limit, unix_time_ms);
         let changes = self.inner.runtime.spawn_blocking(read).await;
         Ok(changes
             .map_err(|_| Unavailability::Stopped)?
@@ -159,6 +166,16 @@ impl Store {
         let result = self.inner.runtime.spawn(commit).await;
         Ok(result.map_err(|_| Unavailability::Stopped)??)
     }
+}
+
+/// Returns whether `build` is from before the day on which the last rotation would have started.
+fn has_missed_rotation(build: &Build, progress: &Progress, unix_time_ms: i64) -> bool {
+    let logged_day = i64::from(progress.unix_day);
+    let rotation_day = unix_time_ms.saturating_sub(ROTATION_PERIOD_MS) / DAY_MS;
+    // Each report that is scheduled after the rebuild would be a change in the delta.
+    let last_midnight_ms = (logged_day + DAY_COUNT as i64 - 1) * DAY_MS;
+    i64::from(build.unix_day) < rotation_day.min(logged_day)
+        && progress.has_scheduled_through(last_midnight_ms)
 }
 
 impl State {
@@ -196,7 +213,7 @@ impl State {
         Some(levels)
     }
 
-    pub(crate) fn read_changes(&self, limit: usize) -> Option<Changes> {
+    pub(crate) fn read_changes(&self, limit: usize, unix_time_ms: i64) -> Option<Changes> {
         self.read_shards(|all_shards, progress| {
             let (mut shards, mut end) = (Vec::new(), 0);
             for (buckets, build) in all_shards.iter_committed() {
@@ -217,11 +234,15 @@ impl State {
                 .flat_map(|build| &build.changes)
                 .map(|(&hash, &(base_levels, levels))| (hash, base_levels, levels));
             let is_complete = shards.iter().all(|(_, label)| label.is_some());
+            let is_outdated = |build: &&Build| {
+                all_shards.staging.is_outdated(build.id)
+                    || has_missed_rotation(build, progress, unix_time_ms)
+            };
             Changes {
                 position: progress.get_position(),
                 token_count: self.index.len() as u64,
                 outdated_shards: (all_shards.builds.values())
-                    .filter(|build| all_shards.staging.is_outdated(build.id))
+                    .filter(is_outdated)
                     .flat_map(|build| build.ranges.clone())
                     .collect(),
                 unix_days: progress.unix_day..=last_day.unwrap_or(progress.unix_day),

@@ -57,6 +57,11 @@ impl ExpiryCheck {
         source.and_then(|read| read())
     }
 
+    /// Returns the store's time, or else the earliest possible one, without a lock.
+    pub(crate) fn get_unix_ms(&self) -> u64 {
+        get_boot_time_ms().saturating_add_signed(self.time_offset_ms.load(Ordering::Relaxed))
+    }
+
     pub(crate) fn is_failing(&self) -> bool {
         self.failing_since_ms.load(Ordering::Acquire) != 0
     }
@@ -91,9 +96,7 @@ impl Store {
     /// timestamp, so that all members change their levels in the same batch, unless the store's time
     /// contradicts it. An unknown time counts as the earliest possible one, which hides no report.
     pub fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
-        let check = &self.inner.node.expiry_check;
-        let own_ms =
-            get_boot_time_ms().saturating_add_signed(check.time_offset_ms.load(Ordering::Relaxed));
+        let own_ms = self.inner.node.expiry_check.get_unix_ms();
         match batch_unix_ms.abs_diff(own_ms) {
             ..=MAX_BATCH_OFFSET_MS => batch_unix_ms,
             _ => own_ms,

@@ -35,7 +35,7 @@ pub(crate) mod state;
 mod tally;
 #[cfg(test)]
 mod tests;
-mod timeline;
+pub(crate) mod timeline;
 mod transaction;
 mod write_behind;
 pub(crate) mod write_monitor;

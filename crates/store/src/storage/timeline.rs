@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use super::shards::{BUCKET_COUNT, select_bucket};
 use super::tally::Tally;
 
-pub(super) const DAY_MS: i64 = 86_400_000;
+pub(crate) const DAY_MS: i64 = 86_400_000;
 
 /// In ascending order, each Unix time at which a token's summary changes, and the summary from then on.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -115,6 +115,34 @@ async fn level_decays_at_midnight_in_lookups_and_shards_alike() {
 }
 
 #[tokio::test]
+async fn shard_of_an_earlier_day_is_outdated_once_a_rotation_should_have_replaced_it() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    start_look_ahead(store, 10 * DAY_MS).await;
+    build_shard(store, 10).await;
+    let count_outdated_shards = async |time_ms| {
+        set_time(store, time_ms);
+        wait_until("the store has its time", || {
+            store.resolve_time(0) as i64 >= time_ms
+        })
+        .await;
+        // Any command logs the new day.
+        store.request_compaction().await.unwrap();
+        store.read_changes(0).await.unwrap().outdated_shards.len()
+    };
+    let hour_ms = DAY_MS / 24;
+    assert_eq!(
+        count_outdated_shards(11 * DAY_MS + hour_ms * 9 / 10).await,
+        0
+    );
+    assert_eq!(count_outdated_shards(11 * DAY_MS + hour_ms).await, 1);
+    assert_eq!(count_outdated_shards(13 * DAY_MS).await, 1);
+    build_shard(store, 13).await;
+    assert_eq!(count_outdated_shards(14 * DAY_MS - hour_ms).await, 0);
+    assert_eq!(store.read_changes(0).await.unwrap().unix_days, 13..=16);
+}
+
+#[tokio::test]
 async fn batch_selects_the_time_only_while_the_store_agrees() {
     let group = Group::start(1).await;
     let store = group.get_store(0);

@@ -101,7 +101,7 @@ impl Reference {
 
     /// Returns the number of days that it has compared.
     fn assert_table_matches(&self, state: &State, table: &HashMap<TokenHash, DayLevels>) -> usize {
-        let view = state.read_changes(usize::MAX).unwrap();
+        let view = state.read_changes(usize::MAX, 0).unwrap();
         let Some(changes) = view.changes else {
             return 0;
         };

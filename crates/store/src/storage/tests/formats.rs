@@ -97,7 +97,7 @@ fn create_version_2_entries() -> Vec<Entry> {
 
 async fn assert_version_2_state(storage: &mut Storage) {
     let current = storage.machine.get_current();
-    let view = current.state.read_changes(usize::MAX).unwrap();
+    let view = current.state.read_changes(usize::MAX, 0).unwrap();
     assert_eq!(view.position.epoch, 5);
     assert_eq!(view.shards, [(0..BUCKET_COUNT, Some(vec![9]))]);
     assert_eq!(
