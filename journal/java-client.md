@@ -36,14 +36,20 @@ Payments without a verdict in 200 ms, of 3,000:
 | 118 to 127 | 412 | 35 | 1,041 |
 | 99 to 117 | 461 | 163 | 0 |
 | 90 to 95 | 401 | 11 | 0 |
+| 20 to 25 | 393 | 1 | 0 |
+| 16 to 21 | 393 | 0 | 0 |
+| 25 to 27 | 415 | 1 | 0 |
 
 The plain retry loses the expected 400: a fifth of the payments for 10 s. The control's 1,041 shows that the machine alone can cost more than the
-pauses, so the client's figures are upper bounds. In virtual time, with queries of 125 ms, it loses none.
+pauses, so the last three rows repeat the measurement after the builds had ended. In virtual time, with queries of 125 ms, the client loses none.
 
 ## The conformance suite
 
 One pytest suite drives a process for each language. Its first run found that the Rust client reported any undecodable 2xx response as
 HTTP 200, and that a merge had broken Python's `amend_report`. Writing it showed that Python retried a problem with `needs_operator`.
+
+Of four mutations of the failover code, one survived the unit tests: removing the rule that a majority stays in rotation. Two equally late nodes
+of three are never outliers anyway. The test now uses two nodes, and fails on that mutation.
 
 Debian's checkstyle 8.36 cannot parse `sealed`, so only `javac` checks the two sealed interfaces.
 

@@ -61,15 +61,20 @@ public final class FailoverTest {
     }
 
     @Test
-    public void lateNodeIsAnOutlierButAMajorityStays() {
+    public void lateNodeIsAnOutlier() {
         nodes.get(0).queryMillis = 210;
         sendQueries(100);
         nodes.forEach(node -> node.queries.clear());
         sendQueries(100);
         assertEquals(List.of(0, 50, 50), countAttempts());
-        nodes.get(1).queryMillis = 210;
-        sendQueries(2000);
-        assertTrue(countAttempts().toString(), nodes.get(2).queries.size() <= 1100);
+    }
+
+    @Test
+    public void majorityOfTheNodesStaysInRotation() {
+        pool = new NodePool(nodes.subList(0, 2), loop, ClientBuilder.DEFAULT_PROBE_DELAY, 0);
+        nodes.get(0).queryMillis = 210;
+        sendQueries(200);
+        assertEquals(List.of(100, 100, 0), countAttempts());
     }
 
     @Test
