@@ -1,6 +1,7 @@
 //! The freshness lease, which bounds how stale a lookup can be.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -125,6 +126,7 @@ pub(crate) async fn run_lease_renewal(node: &Node, replica: &Replica) {
         };
         node.directory.attestor.clear_wait();
         check_expiry(node, replica);
+        (node.had_relay_majority).store(node.has_relay_majority(), Ordering::Release);
         node.lease.extend(Grant {
             state,
             requested_at_ms,

@@ -53,6 +53,9 @@ pub(crate) struct Node {
     /// See [`crate::Store::set_levels_withheld`].
     pub are_levels_withheld: AtomicBool,
     pub relay_check: RwLock<crate::handover::RelayCheck>,
+    /// The result of `relay_check` at the last lease. A lookup must not call the check, which may take
+    /// a lock that the lookup's caller holds.
+    pub had_relay_majority: AtomicBool,
     pub expiry_check: ExpiryCheck,
     pub unix_clock: RwLock<UnixClock>,
     pub clock_source: RwLock<Option<crate::sibling_clocks::ClockSource>>,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -149,6 +150,7 @@ impl Store {
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
             relay_check: RwLock::new(Arc::new(|| true)),
+            had_relay_majority: true.into(),
             expiry_check: ExpiryCheck::default(),
             clock_source: RwLock::default(),
             trace_source: Default::default(),
@@ -364,7 +366,9 @@ impl Store {
         }
         self.inner.node.lease.read_state(|state| {
             // Without the relays no cover is used, and no activation could end the wait.
-            if state.is_activation_overdue() && self.inner.node.has_relay_majority() {
+            if state.is_activation_overdue()
+                && self.inner.node.had_relay_majority.load(Ordering::Acquire)
+            {
                 return Err(Stale);
             }
             let rules = state.rules.load();

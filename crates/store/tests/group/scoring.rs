@@ -548,7 +548,20 @@ async fn new_level_shows_only_after_the_write_gate_and_a_restart_never_shows_the
     store.set_write_gate(Arc::new(|_, _| Box::pin(ready(false))));
     group.witness.send_replace(witness);
     group.wait_until_ready().await;
+    // A member's relay check takes a lock that the caller of a lookup holds.
+    let lookup_thread_id = std::thread::current().id();
+    let set_relay_majority = |has_majority: bool| {
+        store.set_relay_check(Arc::new(move || {
+            assert_ne!(std::thread::current().id(), lookup_thread_id);
+            has_majority
+        }));
+    };
+    set_relay_majority(true);
     assert_eq!(look_up_level(store, 0), None);
+    set_relay_majority(false);
+    assert_eq!(wait_for_lookup(store, 0).await, 2);
+    set_relay_majority(true);
+    wait_until("lookups are declined", || look_up_level(store, 0).is_none()).await;
     store.set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
     assert_eq!(wait_for_lookup(store, 0).await, 4);
 }
