@@ -5,8 +5,10 @@ use std::cmp::Ordering;
 use std::io;
 
 use nilhaven_api::{FIRST_REVISION, LevelChange};
+use nilhaven_crypto::Token;
+use serde::de::DeserializeOwned;
 
-use super::schema::{ExpiryEntry, Record, create_checksum_key};
+use super::schema::{ExpiryEntry, Record, create_checksum_key, create_former_tokens_key};
 use super::search::list_search_keys;
 use super::transaction::Transaction;
 use crate::codec::{decode, encode};
@@ -27,7 +29,11 @@ impl Transaction<'_> {
             Ordering::Equal if revision > FIRST_REVISION && saved.has_same_content(report) => {
                 Ok(SaveOutcome::Duplicate)
             }
-            Ordering::Equal | Ordering::Less => Ok(SaveOutcome::Conflict),
+            Ordering::Equal | Ordering::Less => {
+                // A late retry has put replaced content in the log again.
+                self.record_erasure();
+                Ok(SaveOutcome::Conflict)
+            }
             Ordering::Greater => {
                 self.replace_report(saved, record.state, report)?;
                 Ok(SaveOutcome::Amended)
@@ -50,11 +56,25 @@ impl Transaction<'_> {
     }
 
     fn read_checksum(&self, report_id: &str) -> io::Result<Option<u32>> {
-        let key = create_checksum_key(report_id);
-        match self.pending_rows.get(&key) {
+        self.read_value(&create_checksum_key(report_id))
+    }
+
+    fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        match self.pending_rows.get(key) {
             Some(value) => value.as_deref().map(decode).transpose(),
-            None => self.state.read_value(&key),
+            None => self.state.read_value(key),
         }
+    }
+
+    /// Erases the former tokens of the identifiers that `amended` no longer flags.
+    fn erase_unused_former_tokens(&mut self, amended: &StoredReport) -> io::Result<()> {
+        let key = create_former_tokens_key(&amended.content.report_id);
+        if let Some(mut replacements) = self.read_value::<Vec<(Token, Token)>>(&key)? {
+            replacements.retain(|(token, _)| amended.tokens.contains(token));
+            let value = (!replacements.is_empty()).then(|| encode(&replacements));
+            self.pending_rows.insert(key, value);
+        }
+        Ok(())
     }
 
     pub(super) fn change_level(&mut self, change: &LevelChange) -> io::Result<SaveOutcome> {
@@ -90,6 +110,7 @@ impl Transaction<'_> {
         let report_id = &saved.content.report_id;
         if !saved.has_same_content(amended) {
             self.record_erasure();
+            self.erase_unused_former_tokens(amended)?;
             if self.read_checksum(report_id)?.is_none() {
                 self.pending_rows.insert(
                     create_checksum_key(report_id),

@@ -139,6 +139,30 @@ async fn another_form_of_a_device_is_also_scored_under_the_reported_token() {
 }
 
 #[tokio::test]
+async fn amendment_erases_the_former_tokens_of_removed_identifiers_only() {
+    let directory = TempDir::new().unwrap();
+    unpack_fixture(FIXTURE, directory.path());
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let current = storage.machine.get_current();
+    let record = current.state.read_report("case-1".to_owned()).unwrap();
+    let saved = record.unwrap().report.unwrap();
+    let cases = [(saved, true), (create_report("case-1", &[7]), false)];
+    for (index, (mut report, expected)) in (current.progress.get_position().index + 1..).zip(cases)
+    {
+        report.content.revision = index + 1;
+        let entry = create_entry(index, Some(7), vec![Operation::Amend(report)]);
+        apply_entries(&mut storage.machine, vec![entry])
+            .await
+            .unwrap();
+        let key = create_former_tokens_key("case-1");
+        let row = current.state.read_value::<Vec<(Token, Token)>>(&key);
+        assert_eq!(row.unwrap().is_some(), expected);
+    }
+}
+
+#[tokio::test]
 async fn sweeps_follow_a_new_history_but_not_another_epoch() {
     let directory = TempDir::new().unwrap();
     let mut storage = open_storage(directory.path(), &StoreOptions::default())
