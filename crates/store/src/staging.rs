@@ -60,6 +60,23 @@ async fn wait_for_delta_capacity(
     Ok(true)
 }
 
+/// Has the shards rebuilt, and returns true, if the scoring service's levels for a backlog could overflow the delta.
+/// An import leaves such a backlog, because it is faster than the service.
+pub(crate) async fn request_rebuild_for_scoring(
+    node: &Node,
+    replica: &Replica,
+) -> Result<bool, Unavailability> {
+    let current = replica.storage.machine.get_current();
+    let may_overflow = current.state.level_change_count.load(Ordering::Relaxed)
+        >= REBUILD_CHANGE_COUNT
+        && current.progress.service.unscored_count
+            > (MAX_CHANGE_COUNT - REBUILD_CHANGE_COUNT) as u64;
+    if may_overflow {
+        replica.commit_operation(node, COMMIT_ALL).await?;
+    }
+    Ok(may_overflow)
+}
+
 impl Store {
     /// Fails with [`StoreError::StagingPaused`] while the delta has no room for staged reports.
     pub async fn wait_for_staging_capacity(&self) -> Result<(), StoreError> {

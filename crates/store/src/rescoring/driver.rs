@@ -20,6 +20,7 @@ use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::recovery::history::HistoryError;
 use crate::replica::Replica;
+use crate::staging::request_rebuild_for_scoring;
 use crate::storage::machine::AppliedState;
 use crate::storage::schema::Progress;
 use crate::storage::scoring_items::ScoringBatch;
@@ -136,7 +137,9 @@ impl<'a> Driver<'a> {
             self.sweep =
                 running.map(|(request_index, next_hash)| Sweep::new(request_index, next_hash));
         }
-        if current.progress.has_too_many_pending_levels() {
+        if current.progress.has_too_many_pending_levels()
+            || request_rebuild_for_scoring(self.node, self.replica).await?
+        {
             return Ok(());
         }
         self.add_due_jobs(&current, true).await?;

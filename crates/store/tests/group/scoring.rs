@@ -18,7 +18,7 @@ use crate::harness::{
     wait_for_lookup, wait_until,
 };
 
-fn create_config(service: &TestService, sweep_interval_s: u32) -> ScorerConfig {
+pub fn create_config(service: &TestService, sweep_interval_s: u32) -> ScorerConfig {
     ScorerConfig::Grpc(ServiceConfig {
         sweep_interval_s: Some(sweep_interval_s),
         ..ServiceConfig::new(service.get_url())
@@ -210,7 +210,7 @@ async fn first_sweep_passes_identifiers_that_the_service_refuses_and_a_later_one
 }
 
 /// Starts a service that answers with `level`, which is invalid above 4.
-fn start_constant_service(level: &Arc<AtomicU32>) -> TestService {
+pub fn start_constant_service(level: &Arc<AtomicU32>) -> TestService {
     let level = level.clone();
     TestService::start(move |request| {
         ready(Ok(vec![level.load(Ordering::Relaxed); request.items.len()]))
@@ -299,7 +299,7 @@ where
     })
 }
 
-async fn start_group_with_service(size: usize, config: ScorerConfig) -> Group {
+pub async fn start_group_with_service(size: usize, config: ScorerConfig) -> Group {
     let mut group = Group::new(size);
     group.scorers.fill(config);
     group.start_all().await;

@@ -1,6 +1,9 @@
 //! Staged reports: when they count, and what their commit guarantees.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use nilhaven_store::{BUCKET_COUNT, LogPosition, RetractOutcome, SaveOutcome, Store, StoreError};
 
@@ -8,6 +11,7 @@ use crate::harness::{
     Group, create_report, create_reports, create_token, save_with_retries, wait_for_lookup,
 };
 use crate::publishing::find_publisher;
+use crate::scoring::{create_config, start_constant_service, start_group_with_service};
 
 /// The first reports of an import, which go through the delta.
 const UNHIDDEN_COUNT: usize = 512;
@@ -208,4 +212,33 @@ async fn staging_pauses_before_the_delta_overflows() {
         rebuild_shard(store, buckets).await;
     }
     store.wait_for_staging_capacity().await.unwrap();
+}
+
+#[tokio::test]
+async fn service_levels_of_an_import_do_not_overflow_the_delta() {
+    // Level 9 is an invalid reply, so every token stays unscored until it is in a shard.
+    let service_level = Arc::new(AtomicU32::new(9));
+    let service = start_constant_service(&service_level);
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    let store = find_publisher(&group).await;
+    let numbers = Vec::from_iter(0..280_000);
+    for chunk in numbers.chunks(1 << 13) {
+        let reports = chunk
+            .chunks(4)
+            .map(|tokens| create_report(tokens[0], tokens));
+        save_with_retries(store, reports.collect()).await;
+    }
+    rebuild_shard(store, 0..BUCKET_COUNT).await;
+    service_level.store(2, Ordering::Relaxed);
+    let publish_until_scored = async {
+        while store.get_status().unscored_count > 1_000 {
+            for buckets in store.read_changes(0).await.unwrap().outdated_shards {
+                rebuild_shard(store, buckets).await;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    (tokio::time::timeout(Duration::from_secs(300), publish_until_scored).await).unwrap();
+    let shards = store.read_changes(0).await.unwrap().shards;
+    assert_eq!(shards, [(0..BUCKET_COUNT, Some(vec![1]))]);
 }
