@@ -508,10 +508,12 @@ async fn sweep_counts_as_complete_only_once_its_levels_are_published() {
     let mut calls = intercept_gate(store);
     service_level.store(4, Ordering::Relaxed);
     wait_until("the answer", || store.get_status().unscored_count == 0).await;
-    for _ in 0..2 {
+    // The level and the end of the sweep may each call the gate, so only a third call is surely a retry.
+    for _ in 0..3 {
         wait_until("a call of the gate", || !calls.is_empty()).await;
         calls.recv().await.unwrap();
         assert!(store.get_status().rescored_index < log_index);
+        assert_ne!(look_up_level(store, 0), Some(4));
     }
     store.set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
     drop(calls);
