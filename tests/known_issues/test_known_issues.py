@@ -41,6 +41,7 @@ REPRODUCTIONS = [
     expect_failure("stale_history_number_blocks_reads", is_race=True),
     expect_failure("first_start_with_clocks_ahead"),
     expect_failure("expired_report_of_covered_member"),
+    expect_failure("holders_with_unconfirmed_time"),
     # An election under load ends the next two faults, and routing decides the third.
     expect_failure("slow_link_to_one_sibling_blocks_saves", is_race=True),
     expect_failure("follower_cut_from_leader_fails_reads", is_race=True),
