@@ -1,5 +1,7 @@
 # The followers of an abandoned site kept answering
 
+This is the state of release 0.5.0. [The fence](fence.md) has since replaced it.
+
 **Found by** an independent tester, a model.
 
 **How it showed.** A member's site lost its link, and its operator restored a backup on other machines. When the link returned, the old

@@ -1,5 +1,7 @@
 # A node that was cut off from its siblings accepted a revoked token for an hour
 
+This is the state of release 0.5.0. [The fence](fence.md) has since replaced it.
+
 **Found by** a review of the manual's limits.
 
 **Cause.** In a group of five, such a node cannot tell siblings that are down from siblings that have revoked a token. It kept serving, so that payments survive the loss of a majority.

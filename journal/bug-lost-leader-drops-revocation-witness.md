@@ -1,5 +1,7 @@
 # A revocation gets no witness while the former leader stays down
 
+This is the state of release 0.5.0. [The fence](fence.md) has since replaced it.
+
 **Open. Found by** an independent tester of the fixes, a model.
 
 **How it shows.** A member of three nodes revokes a token while the aggregators are down. Its leader is killed, and stays down after they return.

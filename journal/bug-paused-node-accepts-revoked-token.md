@@ -1,5 +1,7 @@
 # A node that was paused across a revocation accepted the token on resuming
 
+This is the state of release 0.5.0. [The fence](fence.md) has since replaced it.
+
 **Found by** an independent tester, a model, who saw it once.
 
 **Symptom.** In a group of five, a resumed node served queries with a token that had been revoked during its pause.

@@ -1,5 +1,7 @@
 # An old node served reads after it had learnt of a new history
 
+This is the state of release 0.5.0. [The fence](fence.md) has since replaced it.
+
 **Found by** an independent tester of the fixes, a model.
 
 **How it showed.** A member's old node was cut off from committee 0, and a new node started a history and saved a report. The old node learnt of that from committee 1,

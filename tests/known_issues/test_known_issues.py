@@ -38,7 +38,6 @@ def expect_failure(name, is_race=False):
 REPRODUCTIONS = [
     # The longest scripts start first.
     expect_failure("near_coordinator_misses_deadline", is_race=True),
-    expect_failure("stale_history_number_blocks_reads", is_race=True),
     expect_failure("first_start_with_clocks_ahead"),
     expect_failure("expired_report_of_covered_member"),
     expect_failure("holders_with_unconfirmed_time"),

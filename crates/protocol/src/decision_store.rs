@@ -6,6 +6,7 @@ use std::io;
 pub use nilhaven_attestation::DiskState;
 use serde::{Deserialize, Serialize};
 
+use crate::fence::FenceTable;
 use crate::log_history::{LogHistory, LogPosition};
 use crate::message::RecoveryEpochs;
 use crate::query::QueryKey;
@@ -35,6 +36,8 @@ pub struct LogMetadata {
     pub recovery_epoch: u32,
     /// The committee's recoveries without a voting quorum.
     pub history: LogHistory,
+    /// The members' fences, which a handover copies too.
+    pub fences: FenceTable,
 }
 
 impl LogMetadata {

@@ -123,8 +123,7 @@ pub(crate) enum RelayMessage {
     MinimumStored {
         request_id: u64,
     },
-    /// The relay has this minimum, of a higher session than the one that the receiver uses. A node of another
-    /// committee sends one for each epoch, whatever the receiver's session.
+    /// The relay has this minimum, of a higher session than the one that the receiver uses.
     Superseded(SignedMinimum),
     /// A [`Self::Payload`] that the receiver passes to the bitmap `siblings`.
     SharedPayload {

@@ -55,6 +55,16 @@ pub enum StoreError {
     /// A position of a commit is not in the store's history.
     #[error("the store lacks some of the staged reports")]
     StagedBatchesLost,
+    /// The revocation is in effect, except perhaps on a node that is cut off.
+    #[error(
+        "the token is revoked on the reachable nodes, but another node of this member may still accept it, because a majority of the aggregators in some committee has not stored the revocation; repeat the request once that node or every committee is reachable"
+    )]
+    UnfencedRevocation,
+    /// The new history has started, and nodes of the previous one may not know.
+    #[error(
+        "the new history has started, but former nodes of this member may still answer from their old reports, because a majority of the aggregators in some committee has not stored that; repeat the request once every committee is reachable"
+    )]
+    UnfencedHistory,
     /// The store may lack acknowledged writes.
     #[error(transparent)]
     History(#[from] HistoryError),

@@ -15,7 +15,7 @@ use crate::node::Node;
 use crate::raft_types::{Operation, Outcome, RaftId};
 use crate::recovery::history::{
     HistoryError, HistoryIdentity, HistoryRequirement, HistorySettings, Witness, WitnessSource,
-    get_history_number,
+    get_history_number, has_history_ended,
 };
 use crate::recovery::rules;
 use crate::replica::Replica;
@@ -30,6 +30,8 @@ use crate::writer::{
 };
 
 const SWEEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a read waits for the history check that follows an accepted loss.
+const RECHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Store {
     /// Sets the settings of the history check, before [`Self::set_witness_source`]. Later calls are ignored.
@@ -49,33 +51,6 @@ impl Store {
         self.inner.node.history.get_result()
     }
 
-    /// Records that the node has a link to an aggregator. Once calls have paused for 3 s, it answers
-    /// no lookup until it has read the witness after the next one.
-    pub fn record_aggregator_contact(&self) {
-        let history = &self.inner.node.history;
-        if history.isolation.record_contact() {
-            history.request_recheck();
-        }
-    }
-
-    /// Records the epoch of a witness that one aggregator has. If that is of a later history, the
-    /// node refuses lookups and verified reads until it has read the witness again, which needs a majority.
-    pub fn record_witness_epoch(&self, epoch: u64) {
-        let history = &self.inner.node.history;
-        let number = get_history_number(epoch);
-        (history.max_reported_number).fetch_max(number, Ordering::AcqRel);
-        if (history.get_identity()).is_some_and(|own| number > own.number) {
-            history.isolation.invalidate_check();
-            history.request_recheck();
-        }
-    }
-
-    /// Returns whether lookups fail for the reason in [`Self::record_aggregator_contact`] or
-    /// [`Self::record_witness_epoch`].
-    pub fn awaits_witness_after_isolation(&self) -> bool {
-        !self.inner.node.history.isolation.is_check_valid()
-    }
-
     /// Like [`Self::check_history`], with the identity of the log once it has been compared.
     pub fn identify_history(&self) -> (Result<(), HistoryError>, Option<HistoryIdentity>) {
         self.inner.node.history.get_identified_result()
@@ -92,11 +67,13 @@ impl Store {
     pub async fn check_history_for_read(&self) -> Result<(), StoreError> {
         let node = &self.inner.node;
         match node.wait_for_history_check().await {
-            Ok(()) if self.awaits_witness_after_isolation() && may_be_superseded(node) => {
-                Err(HistoryError::UnverifiedRead.into())
+            Ok(()) if node.history.fence.is_check_outdated() => {
+                let recheck = node.history.fence.wait_for_recheck();
+                (tokio::time::timeout(RECHECK_TIMEOUT, recheck).await)
+                    .map_err(|_| HistoryError::UnverifiedRead.into())
             }
             Err(HistoryError::NoWitness) => {
-                let is_complete = holds_every_write(node) && !may_be_superseded(node);
+                let is_complete = holds_every_write(node) && !has_history_ended(node);
                 (is_complete.then_some(())).ok_or(HistoryError::UnverifiedRead.into())
             }
             result => Ok(result?),
@@ -140,7 +117,8 @@ impl Store {
     }
 
     /// Starts a new history from the present contents of a store that is behind, and returns `true`
-    /// once the write gate has passed it. Returns `false` if the store is not behind.
+    /// once the write gate has passed it and the fence has stored it.
+    /// Returns `false` if the store is not behind.
     ///
     /// With `expected_founder`, it changes no store with another [`HistoryIdentity::generation_founder`],
     /// and returns whether that generation is current. The caller's runtime needs a timer.
@@ -167,6 +145,15 @@ impl Store {
         if is_behind || node.history.may_be_unpublished(get_epoch(node)?) {
             let result = self.wait_for_witness().await;
             result.inspect_err(|_| node.history.request_recheck())?;
+        }
+        let (fence, history) = (&node.history.fence, get_history_number(get_epoch(node)?));
+        if fence.is_enabled() {
+            if fence.get_newest_history() < history {
+                node.history.request_recheck();
+            }
+            tokio::time::timeout(node.get_request_timeout(), fence.wait_for_history(history))
+                .await
+                .map_err(|_| StoreError::UnfencedHistory)?;
         }
         Ok(is_behind || expected_founder.is_some())
     }
@@ -305,12 +292,6 @@ impl Store {
             .then_some(outcomes)
             .ok_or(Unavailability::Recovering)
     }
-}
-
-/// Returns whether an aggregator has reported a later history than the applied one.
-fn may_be_superseded(node: &Node) -> bool {
-    let reported_number = node.history.max_reported_number.load(Ordering::Acquire);
-    get_epoch(node).is_ok_and(|epoch| reported_number > get_history_number(epoch))
 }
 
 /// The marker shows only that the disk is unaltered. If the node has since voted on another machine,

@@ -16,6 +16,7 @@ mod compaction;
 mod config;
 mod data_management;
 mod error;
+mod fence;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod handover;
@@ -55,6 +56,7 @@ mod writer;
 pub use api_tokens::table::TokenTable;
 pub use config::{StoreConfig, StoreOptions};
 pub use error::{Stale, StoreError, Unavailability};
+pub use fence::{FenceError, FenceTag, FenceWriter};
 pub use handover::RelayCheck;
 pub use lease::LEASE_DURATION;
 pub use node::UnixClock;

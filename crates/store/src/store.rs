@@ -19,10 +19,11 @@ use tokio::runtime::{self, Handle};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::api_tokens::cache::{TokenCache, detect_pauses};
+use crate::api_tokens::cache::TokenCache;
 use crate::api_tokens::exchange::exchange_tokens;
 use crate::config::StoreConfig;
 use crate::error::{Stale, StoreError, Unavailability};
+use crate::fence::write_known_tags;
 use crate::handover::hand_over_leadership;
 use crate::lease::{Lease, read_current_state};
 use crate::network::links::Links;
@@ -167,7 +168,7 @@ impl Store {
             |node| async move { node.links.run_keep_alive().await },
         );
         spawn_task(&node, |node| async move { exchange_tokens(&node).await });
-        spawn_task(&node, |node| async move { detect_pauses(&node).await });
+        spawn_task(&node, |node| async move { write_known_tags(&node).await });
         spawn_task(&node, |node| async move { run_coordinator(&node).await });
         let (live_writes, imports) = (
             WriteQueue::start(node.clone(), false),
@@ -360,7 +361,7 @@ impl Store {
     ) -> Result<(), Stale> {
         if !self.inner.node.can_give_levels()
             || self.is_expiry_uncertain()
-            || self.awaits_witness_after_isolation()
+            || self.check_fence().is_err()
         {
             return Err(Stale);
         }

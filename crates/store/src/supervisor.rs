@@ -9,7 +9,7 @@ use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt, StorageHelper};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::api_tokens::cache::{detect_missed_entries, follow_stored_tokens};
+use crate::api_tokens::cache::follow_stored_tokens;
 use crate::compaction::run_compactions;
 use crate::handover::run_fitness_checks;
 use crate::lease::run_lease_renewal;
@@ -170,7 +170,6 @@ async fn run_until_freeze(
             run_compactions(node, replica),
             crate::staging::commit_abandoned_imports(node, replica),
             follow_stored_tokens(node, replica),
-            detect_missed_entries(node, replica),
             replica.defer_elections_after_votes()
         )
     };

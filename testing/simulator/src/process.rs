@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use nilhaven_protocol::aggregator::{Acceptor, AggregatorNode, Proposer};
+use nilhaven_protocol::fence::{FenceEvent, FenceTag};
 use nilhaven_protocol::member::{
     AggregatorAddress, LOG_RECORD_INTERVAL, LogRecord, MemberEvent, MemberNode, Outcome, Ticket,
 };
@@ -25,6 +26,8 @@ pub(crate) enum Process {
 /// A member node with its clients' requests.
 pub(crate) struct MemberProcess {
     pub driver: Driver<MemberNode>,
+    /// The tags that the node has read of its fence, and when its last complete read started.
+    pub fence: (Vec<FenceTag>, Option<Micros>),
     /// The requests that the next step reads.
     pub unread_requests: Vec<Request>,
     /// The requests that have passed the admission filter, and when they were read.
@@ -46,6 +49,7 @@ impl MemberProcess {
             next_save_at: 0,
             has_found_loss: false,
             driver: Driver::new(node, costs),
+            fence: Default::default(),
             unread_requests: Vec::new(),
             queued_requests: VecDeque::new(),
             requests: BTreeMap::new(),
@@ -112,6 +116,10 @@ impl MemberProcess {
                     output.outcomes.push((request, outcome));
                 }
                 MemberEvent::ValuesLost(_) => self.has_found_loss = true,
+                MemberEvent::Fence(FenceEvent::TagsChanged(tags)) => {
+                    self.fence.0 = Vec::from_iter(tags)
+                }
+                MemberEvent::Fence(FenceEvent::ReadCompleted(time)) => self.fence.1 = Some(time),
                 MemberEvent::ServerExcluded(server) => {
                     violation = Some(Violation::FalseAccusation(format!("{server:?}")))
                 }

@@ -1,10 +1,10 @@
 //! Lends the acceptor to one job at a time, and queues its messages meanwhile.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use nilhaven_attestation::{AttestationError, RecoveryWait};
-use nilhaven_manifest::AggregatorSecrets;
+use nilhaven_manifest::{AggregatorSecrets, MemberId};
 
 use super::acceptor::{Acceptor, AcceptorState};
 use super::node::{AggregatorEvent, AggregatorJobOutput, AggregatorStage};
@@ -12,6 +12,7 @@ use super::recovery_source::PendingPage;
 use super::run_log::SyncedLog;
 use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
+use crate::fence::FenceRequest;
 use crate::member::AggregatorAddress;
 use crate::message::{AcceptorMessage, Outbox};
 use crate::node::{DroppedWork, Job, JobKind};
@@ -52,6 +53,8 @@ pub(super) struct AcceptorQueue<S> {
     is_attached: bool,
     has_new_attestation: bool,
     messages: Vec<QueuedMessage>,
+    /// The last request of each member node.
+    pub fence_requests: BTreeMap<(MemberId, u8), FenceRequest>,
     /// As of the last [`Self::release_votes`].
     pub synced_log: Option<SyncedLog>,
     new_versions: Option<Versions<AggregatorSecrets>>,
@@ -73,6 +76,7 @@ impl<S> Default for AcceptorQueue<S> {
             is_attached: false,
             has_new_attestation: false,
             messages: Vec::new(),
+            fence_requests: BTreeMap::new(),
             synced_log: None,
             new_versions: None,
             synced_sequence: 0,
@@ -231,9 +235,16 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         events: &mut VecDeque<AggregatorEvent>,
         now: Micros,
     ) -> Option<Job<AggregatorJobOutput<S>>> {
-        let mut acceptor = self
-            .acceptor
-            .take_if(|_| !self.messages.is_empty() || now >= self.next_job_at)?;
+        // A request that only renews a lease waits for the next job.
+        let is_urgent =
+            |request: &FenceRequest| request.known_digest.is_none() || !request.new_tags.is_empty();
+        let mut acceptor = self.acceptor.take_if(|acceptor| {
+            !self.messages.is_empty()
+                || now >= self.next_job_at
+                || acceptor.can_answer_fence_requests()
+                || self.fence_requests.values().any(is_urgent)
+        })?;
+        acceptor.fence_requests.append(&mut self.fence_requests);
         self.next_job_at = now
             + if self.state.is_voting {
                 REFRESH_INTERVAL
@@ -274,6 +285,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                         pages.extend(acceptor.handle_message(sender, message, now, &mut outbox)?);
                     }
                     acceptor.handle_tick(now, committee_unix_ms, &mut outbox)?;
+                    acceptor.answer_fence_requests(&mut outbox)?;
                     Ok(pages)
                 };
                 let pages = run_acceptor();

@@ -11,6 +11,8 @@ use crate::timing::TokenBucket;
 const MESSAGES_PER_S: f64 = 100_000.0;
 /// A ping counts as this many messages, because its reply is costly. A node usually sends two a second.
 const PING_WEIGHT: f64 = 20.0;
+/// The same for a request of the fence, whose reply can have 37 KB.
+const FENCE_WEIGHT: f64 = 100.0;
 
 #[derive(Default)]
 pub(super) struct MessageQuota(HashMap<MemberId, TokenBucket>);
@@ -25,6 +27,7 @@ impl MessageQuota {
     ) -> Result<(), MessageError> {
         let weight = match message {
             Message::Member(MemberMessage::Ping(_)) => PING_WEIGHT,
+            Message::Member(MemberMessage::Fence(_)) => FENCE_WEIGHT,
             _ => 1.0,
         };
         let create_bucket = || TokenBucket::new(MESSAGES_PER_S, MESSAGES_PER_S);

@@ -350,6 +350,8 @@ impl Recovery {
                     return Ok(());
                 }
                 self.watermark_ms = self.watermark_ms.max(watermark_ms);
+                let (fences, newest) = (&source_metadata.fences, &versions.get_newest().manifest);
+                registers.update_metadata(|metadata| metadata.fences.merge(fences, newest))?;
                 if !self.is_asking_older_committee() {
                     registers.update_metadata(|metadata| metadata.merge(&source_metadata))?;
                 }

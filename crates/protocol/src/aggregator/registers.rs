@@ -41,6 +41,8 @@ pub(super) struct Registers<S> {
     pub last_sequence: Sequence,
     /// The last write of an epoch.
     pub epoch_sequence: Sequence,
+    /// The last write of the metadata.
+    pub metadata_sequence: Sequence,
 }
 
 impl<S: DecisionStore> Registers<S> {
@@ -53,6 +55,7 @@ impl<S: DecisionStore> Registers<S> {
             written_buckets: BTreeSet::new(),
             last_sequence: 0,
             epoch_sequence: 0,
+            metadata_sequence: 0,
         }
     }
 
@@ -85,6 +88,7 @@ impl<S: DecisionStore> Registers<S> {
         change(&mut metadata);
         if metadata != previous {
             self.last_sequence = self.store.write_metadata(metadata)?;
+            self.metadata_sequence = self.last_sequence;
         }
         Ok(())
     }

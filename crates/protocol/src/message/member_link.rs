@@ -9,6 +9,7 @@ use nilhaven_crypto::sharing::Contribution;
 use serde::{Deserialize, Serialize};
 
 use super::{BatchReply, BatchRequest, MessageError, packed, require};
+use crate::fence::{FenceReply, FenceRequest, FenceTag, MAX_FENCE_TAGS};
 use crate::log_history::{LogHistory, RunPosition};
 use crate::query::{Fingerprint, MAX_IDENTIFIERS, PerIdentifier, QueryId};
 use crate::time::{Micros, Now};
@@ -55,6 +56,8 @@ pub enum MemberMessage {
     },
     /// A query that the receiver coordinated has opened to an impossible or tampered sum. It starts audits.
     InvalidSum,
+    /// Writes and reads the member's fence.
+    Fence(FenceRequest),
 }
 
 /// From an aggregator node to a member node.
@@ -83,6 +86,8 @@ pub enum AggregatorMessage {
         /// The cause.
         rejection: Rejection,
     },
+    /// Answers [`MemberMessage::Fence`].
+    Fence(FenceReply),
 }
 
 /// Why an aggregator refuses a request.
@@ -281,6 +286,13 @@ impl Submit {
     }
 }
 
+fn validate_tags(tags: &[FenceTag]) -> Result<(), MessageError> {
+    require(
+        tags.len() <= MAX_FENCE_TAGS,
+        "a fence has more than 4,608 tags",
+    )
+}
+
 impl MemberMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
         match self {
@@ -288,6 +300,7 @@ impl MemberMessage {
                 (1..=MAX_ELEMENTS).contains(&request.elements.len()),
                 "an OPRF request needs 1 to 512 elements",
             ),
+            Self::Fence(request) => validate_tags(&request.new_tags),
             Self::Submit(submit) => submit.validate(),
             Self::Ping(_) | Self::BatchReply { .. } | Self::InvalidSum => Ok(()),
         }
@@ -312,6 +325,7 @@ impl AggregatorMessage {
                 query.shares.len() <= MAX_IDENTIFIERS,
                 "a query has more than 8 shares",
             ),
+            Self::Fence(reply) => validate_tags(reply.tags.as_deref().unwrap_or_default()),
             Self::Batch(request) => request.validate(),
             Self::Evaluated { .. } | Self::Rejected { .. } => Ok(()),
         }

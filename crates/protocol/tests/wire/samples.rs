@@ -7,6 +7,7 @@ use nilhaven_crypto::sealing::SealedToken;
 use nilhaven_crypto::sharing::{Contribution, FieldElement, Nonce};
 use nilhaven_manifest::{MemberId, Verdict};
 use nilhaven_protocol::decision_store::{BucketDigest, LogMetadata};
+use nilhaven_protocol::fence::{FenceReply, FenceRequest};
 use nilhaven_protocol::log_history::{LogPosition, Restart, RestartId, RestartSource, RunPosition};
 use nilhaven_protocol::member::{Outcome, Query};
 use nilhaven_protocol::message::*;
@@ -456,6 +457,23 @@ pub fn list_messages() -> Vec<Message> {
     messages.extend(list_coordinator_messages().into_iter().map(Message::from));
     messages.extend(list_acceptor_messages().into_iter().map(Message::from));
     messages.extend(list_sibling_messages().into_iter().map(Message::from));
+    let request = FenceRequest {
+        request_id: 7,
+        known_digest: Some(8),
+        new_tags: vec![[0xf1; 8]],
+    };
+    let reply = FenceReply {
+        request_id: 7,
+        manifest_version: 3,
+        confirmed_epoch: 4,
+        recovery_epochs: [2; _],
+        digest: 9,
+        tags: Some(vec![[0xf1; 8]]),
+    };
+    messages.extend([
+        MemberMessage::Fence(request).into(),
+        AggregatorMessage::Fence(reply).into(),
+    ]);
     messages.extend(manifest_messages.map(Message::from));
     messages
 }

@@ -53,8 +53,6 @@ pub struct StandbyAggregator {
     outbox: Outbox,
     inventories: Inventories,
     sent_statuses: BTreeMap<MemberNodeId, (Status, Micros)>,
-    /// See [`Self::announce_store_epoch`].
-    announced_epochs: BTreeMap<MemberNodeId, u64>,
     assessments: Assessments,
     outdated_lists: SentLists,
     minimums: MinimumTable,
@@ -84,7 +82,6 @@ impl StandbyAggregator {
             outbox: Outbox::default(),
             inventories: Inventories::default(),
             sent_statuses: BTreeMap::new(),
-            announced_epochs: BTreeMap::new(),
             assessments: Assessments::default(),
             outdated_lists: SentLists::new(),
             minimums: MinimumTable::default(),
@@ -167,7 +164,6 @@ impl StandbyAggregator {
             self.assessments.sent.remove(&MemberNodeId { member, node });
             self.outdated_lists.remove(&MemberNodeId { member, node });
             self.sent_statuses.remove(&MemberNodeId { member, node });
-            self.announced_epochs.remove(&MemberNodeId { member, node });
             self.inventories.remove_node(MemberNodeId { member, node });
             self.choose_versions(now);
         }
@@ -266,19 +262,6 @@ impl StandbyAggregator {
         false
     }
 
-    /// Sends `receiver` one of its member's minimums for each epoch of the store. A node that reaches no relay
-    /// learns from it that other machines have started a history.
-    fn announce_store_epoch(&mut self, receiver: MemberNodeId) {
-        if !self.is_relay()
-            && let Some(signed) = self.minimums.get_minimum(receiver.member)
-        {
-            let epoch = signed.minimum.stamp.session.term.epoch;
-            if self.announced_epochs.insert(receiver, epoch) != Some(epoch) {
-                (self.outbox).push_message(receiver, &RelayMessage::Superseded(signed.clone()));
-            }
-        }
-    }
-
     fn handle_inventory(
         &mut self,
         sender: MemberNodeId,
@@ -305,7 +288,6 @@ impl StandbyAggregator {
             self.sent_statuses.insert(sender, (status.clone(), now));
             (self.outbox).push_message(sender, &RelayMessage::Status(status));
         }
-        self.announce_store_epoch(sender);
         self.inventories.insert_listing(sender, listing, now);
         Ok(())
     }

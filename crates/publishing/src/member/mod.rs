@@ -88,8 +88,6 @@ pub struct StandbyMember {
     session_count: u32,
     witness: Witness,
     witness_reader: WitnessReader,
-    /// See [`Self::poll_witness_epoch`].
-    witness_epoch: Option<u64>,
     inventories: InventorySender,
     /// See [`Self::take_holdings_due`].
     are_holdings_due: bool,
@@ -128,7 +126,6 @@ impl StandbyMember {
             session_count: context.rng.random::<u32>() >> 16,
             witness: Witness::default(),
             witness_reader: WitnessReader::default(),
-            witness_epoch: None,
             context,
             mirror: None,
             publisher: None,
@@ -188,11 +185,6 @@ impl StandbyMember {
     /// never stored a minimum.
     pub fn poll_witness(&mut self) -> Option<Witness> {
         self.witness_reader.poll_witness(&self.context)
-    }
-
-    /// Returns the highest epoch of this member's minimums that any aggregator node has sent since the last call.
-    pub fn poll_witness_epoch(&mut self) -> Option<u64> {
-        self.witness_epoch.take()
     }
 
     /// Returns the argument of the last [`Self::set_leader_term`].
@@ -259,16 +251,9 @@ impl StandbyMember {
         }
         let message = decode_value(&received.frame)?;
         let Some(relay) = get_relay_index(sender) else {
-            match message {
-                RelayMessage::RequestInventory => self.send_whole_inventory(sender),
-                RelayMessage::Superseded(signed)
-                    if self.witness_reader.is_trusted(&signed, &self.context) =>
-                {
-                    let epoch = signed.minimum.stamp.session.term.epoch;
-                    self.witness_epoch = self.witness_epoch.max(Some(epoch));
-                }
-                // The statuses of other committees only keep their connections alive.
-                _ => {}
+            // The statuses of other committees only keep their connections alive.
+            if message == RelayMessage::RequestInventory {
+                self.send_whole_inventory(sender);
             }
             return Ok(());
         };
@@ -305,7 +290,6 @@ impl StandbyMember {
                 self.witness_reader.handle_minimum(relay, signed.clone());
                 let session = signed.minimum.stamp.session;
                 if self.witness_reader.is_trusted(&signed, &self.context) {
-                    self.witness_epoch = self.witness_epoch.max(Some(session.term.epoch));
                     self.update_publisher(now, |publisher, context| {
                         publisher.handle_superseded(session, context)
                     });

@@ -427,13 +427,6 @@ impl Cluster {
         None
     }
 
-    pub fn poll_witness_epoch(&mut self, node: usize) -> Option<u64> {
-        match self.processes.get_mut(&list_nodes(OWNER)[node])? {
-            Process::Member(state, _) => state.poll_witness_epoch(),
-            Process::Aggregator(..) => None,
-        }
-    }
-
     pub fn get_coverage(&self) -> Coverage {
         self.get_member(list_nodes(OWNER)[0]).get_coverage(self.now)
     }

@@ -1,8 +1,8 @@
 //! The relays show a restarted owner which writes its store must have.
 
 use nilhaven_crypto::Token;
+use nilhaven_publishing::Witness;
 use nilhaven_publishing::timing::{MILLISECOND, SECOND};
-use nilhaven_publishing::{StoreRequest, Witness};
 use nilhaven_standby::HolderKind;
 
 use crate::cluster::*;
@@ -98,36 +98,6 @@ fn read_does_not_trust_relays_that_restarted_on_old_disks() {
 
     cluster.restart_nodes(&relays[3..]);
     assert!(cluster.read_witness(0, 5 * SECOND).unwrap().index >= index);
-}
-
-#[test]
-fn one_relay_shows_the_epoch_of_the_witness_without_completing_a_read() {
-    let mut cluster = Cluster::start(8);
-    cluster.kill_nodes(&Vec::from_iter((1..RELAY_COUNT).map(get_relay)));
-    cluster.restart_nodes(&list_nodes(OWNER));
-    assert_eq!(cluster.read_witness(1, SECOND), None);
-    let expected = cluster.store.get_witness().epoch;
-    assert_eq!(cluster.poll_witness_epoch(1), Some(expected));
-}
-
-#[test]
-fn another_committee_shows_a_later_epoch_to_a_node_that_reaches_no_relay() {
-    let mut cluster = Cluster::start(9);
-    let node = list_nodes(OWNER)[1];
-    for relay in (0..RELAY_COUNT).map(get_relay) {
-        cluster.blocked_links.extend([(node, relay), (relay, node)]);
-    }
-    let term = cluster.store.get_term();
-    cluster
-        .store
-        .handle_request(StoreRequest::AdvanceEpoch(term), term);
-    cluster.elect_leader(0);
-    cluster.run_for(3 * SECOND);
-    assert_eq!(cluster.poll_witness_epoch(1), Some(term.epoch + 1));
-
-    cluster.restart_nodes(&[node]);
-    cluster.run_for(SECOND);
-    assert_eq!(cluster.poll_witness_epoch(1), Some(term.epoch + 1));
 }
 
 #[test]

@@ -21,7 +21,7 @@ use nilhaven_protocol::member::{AggregatorAddress, KeyState, MemberNode};
 use nilhaven_protocol::message::Allowance;
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::MILLISECOND;
-use nilhaven_store::StoreError;
+use nilhaven_store::{FenceError, StoreError};
 use uuid::Uuid;
 
 use crate::attestation::describe_wait;
@@ -65,10 +65,10 @@ impl Node {
         } else if wait.is_none() && !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
         }
-        if reasons.is_empty() && self.store.awaits_witness_after_isolation() {
-            reasons.push(
-                "the node was cut off, and a majority of the aggregators in committee 0 has not confirmed its data since".to_owned(),
-            );
+        if let Err(error) = self.store.check_fence()
+            && (reasons.is_empty() || error == FenceError::LaterHistory)
+        {
+            reasons.push(error.to_string());
         }
         // A node that only awaits an approval must keep receiving reports from its load balancer.
         if reasons.is_empty() && !is_announced && !self.manifests.get_versions().awaits_approval() {

@@ -8,13 +8,11 @@ use nilhaven_api::{HistoryState, StoreState};
 use nilhaven_config::{ManifestDirectory, read_manifest};
 use nilhaven_http::{ReportError, Unavailable};
 use nilhaven_manifest::MemberId;
-use nilhaven_protocol::member::AggregatorAddress;
+use nilhaven_protocol::fence::FenceEvent;
 use nilhaven_store::{HistoryError, StoreError};
 
 use super::node::Node;
 use crate::clock::read_monotonic;
-
-const CONTACT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Where a write goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,26 +41,22 @@ pub fn may_have_run_release_0_2_0(manifest_dir: &Path, member: MemberId) -> anyh
 }
 
 impl Node {
-    /// Tells the store whenever a batch could reach this node.
-    pub async fn record_aggregator_contacts(self: Arc<Self>) {
-        loop {
-            if self.has_aggregator_link() {
-                self.store.record_aggregator_contact();
-            }
-            tokio::time::sleep(CONTACT_INTERVAL).await;
-        }
+    /// Lets the store write its fence tags through the query links.
+    pub fn connect_fence(&self) {
+        let driver = Arc::clone(&self.driver);
+        self.store.set_fence_writer(Arc::new(move |tags| {
+            driver.update_node(|state| state.store_fence_tags(tags))
+        }));
     }
 
-    fn has_aggregator_link(&self) -> bool {
-        let (state, now) = (self.driver.lock_node(), read_monotonic());
-        let aggregators = &state.get_versions().get_newest().manifest.aggregators;
-        let mut addresses = (0..).zip(aggregators).flat_map(|(aggregator, entry)| {
-            (0..entry.addresses.len() as u8).map(move |committee| AggregatorAddress {
-                committee,
-                aggregator,
-            })
-        });
-        addresses.any(|address| state.get_link_health(address, now).is_some())
+    /// Passes what the query links have read of the fence to the store.
+    pub fn handle_fence_event(&self, event: FenceEvent) {
+        match event {
+            FenceEvent::TagsChanged(tags) => self.store.set_fence_tags(tags),
+            FenceEvent::ReadCompleted(started_at) => self.store.record_fence_read(|| {
+                Duration::from_micros(read_monotonic().saturating_sub(started_at))
+            }),
+        }
     }
 
     /// Returns a status with only the fields that describe the history.

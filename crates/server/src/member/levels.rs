@@ -35,7 +35,7 @@ impl LevelSource for StoredLevels {
     fn is_ready(&self) -> bool {
         let (controls, now) = (&*self.controls, read_monotonic());
         if now >= controls.ready_until.load(Relaxed) {
-            if !self.store.is_ready() || self.store.awaits_witness_after_isolation() {
+            if !self.store.is_ready() || self.store.check_fence().is_err() {
                 return false;
             }
             controls

@@ -119,6 +119,7 @@ impl Node {
             secret: *identity.fingerprint_key.as_bytes(),
             predates_witnesses: may_have_run_release_0_2_0(&config.manifest_dir, member)?,
         });
+        store.enable_fence(*identity.fingerprint_key.as_bytes());
         let owner = format_owner(config.node_id(), manifest);
         let token_backups = TokenBackups::start(store.clone(), owner, &config.manifest_dir)?;
         let standby_manifests = Arc::clone(&manifests);
@@ -222,7 +223,7 @@ impl Node {
             Arc::clone(&node.log_record_change),
         ));
         tokio::spawn(Arc::clone(&node).detect_faults());
-        tokio::spawn(Arc::clone(&node).record_aggregator_contacts());
+        node.connect_fence();
         let explainer = Arc::clone(&node);
         node.store.set_trace_source(Arc::new(move |query_id| {
             let attempts = explainer.list_local_attempts(QueryId(query_id));
@@ -273,6 +274,7 @@ impl Node {
                     .lock()
                     .record_decline(coordinator, cause, read_monotonic())
             }
+            MemberEvent::Fence(event) => self.handle_fence_event(event),
             MemberEvent::WorkDropped(work) => record_dropped_work(work),
             MemberEvent::LogRecordChanged => self.log_record_change.notify_one(),
             MemberEvent::ValuesLost(committee) => tracing::error!(

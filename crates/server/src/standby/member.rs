@@ -311,9 +311,6 @@ impl Driver {
         while let Some(request) = state.poll_store_request() {
             self.store_tasks.start_request(request);
         }
-        if let Some(epoch) = state.poll_witness_epoch() {
-            self.store_tasks.record_witness_epoch(epoch);
-        }
         if let Some(witness) = state.poll_witness() {
             for reply in self.waiting_witness_reads.drain(..) {
                 let _ = reply.send(witness);

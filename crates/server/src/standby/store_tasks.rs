@@ -69,10 +69,6 @@ impl StoreTasks {
         self.store.count_level_changes()
     }
 
-    pub fn record_witness_epoch(&self, epoch: u64) {
-        self.store.record_witness_epoch(epoch);
-    }
-
     pub fn cancel_requests(&mut self) {
         *self = Self::new(self.store.clone());
     }

@@ -12,20 +12,19 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::inheritance::Inheritance;
-use super::pauses::PauseDetector;
 use super::table::{SecretHash, TokenRecord, TokenTable};
 use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
+use crate::fence::Fence;
+use crate::fence::facts::Facts;
 use crate::lease::{LEASE_DURATION, read_current_state};
 use crate::node::Node;
-use crate::recovery::history::is_witness_on_disk;
 use crate::recovery::rules::get_required_copy_count;
 use crate::replica::Replica;
 
 const DEFAULT_TIMEOUT_MS: u64 = 3_600_000;
 /// Bounds the heartbeat rounds that requests with unknown tokens can cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
-const WITNESS_READ_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The response to `Request::ApiTokens`.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -44,13 +43,14 @@ pub(crate) struct TokenCache {
     timeout_ms: u64,
     /// The boot time at which the last confirmation expires.
     confirmed_until_ms: AtomicU64,
-    /// A further limit while `lacks_witness`, and after a pause.
+    /// Whether a revocation can be acknowledged without this node.
+    can_miss_revocation: bool,
+    /// A further limit for such a node, while it has no lease of the fence.
     recently_confirmed_until_ms: AtomicU64,
-    /// Whether the other nodes are known to have committed entries that this one lacks.
-    lacks_witness: AtomicBool,
-    pauses: PauseDetector,
-    /// Serializes the updates of `known`.
-    update_lock: Mutex<()>,
+    /// The source of the fence's revocations. Its lock serializes the updates of `known`.
+    facts: Mutex<Facts>,
+    /// Notified when the table or `facts` has changed.
+    pub(crate) tag_changes: Notify,
     /// Notified when the table has changed.
     pub(super) changes: Notify,
     /// Whether the peers have had the time to correct the table from this node's disk.
@@ -67,6 +67,7 @@ impl TokenCache {
         };
         Self {
             timeout_ms: timeout_ms.unwrap_or(default_timeout_ms),
+            can_miss_revocation: can_miss_revocation(group_size),
             ..Self::default()
         }
     }
@@ -74,10 +75,11 @@ impl TokenCache {
     pub(super) fn find_record(
         &self,
         hash: &SecretHash,
+        fence: &Fence,
     ) -> (Option<TokenRecord>, Option<TokenFreshness>) {
         // These are read first, so that `known` includes the tables that were merged before they were set.
         let has_asked_peers = self.has_asked_peers.load(Ordering::Acquire);
-        let max_freshness = match self.is_confirmed() {
+        let max_freshness = match self.is_confirmed(fence) {
             true => TokenFreshness::Confirmed,
             false => TokenFreshness::Local,
         };
@@ -87,17 +89,33 @@ impl TokenCache {
         (known.table.find_record(hash), freshness)
     }
 
-    pub(super) fn get_table(&self) -> TokenTable {
+    pub(crate) fn get_table(&self) -> TokenTable {
         self.known.load().table.clone()
     }
 
-    pub(super) fn is_confirmed(&self) -> bool {
+    pub(super) fn is_confirmed(&self, fence: &Fence) -> bool {
         let now_ms = get_boot_time_ms();
-        let may_be_outdated =
-            self.lacks_witness.load(Ordering::Acquire) || self.pauses.has_recent_pause(now_ms);
         now_ms < self.confirmed_until_ms.load(Ordering::Acquire)
-            && (!may_be_outdated
-                || now_ms < self.recently_confirmed_until_ms.load(Ordering::Acquire))
+            && (!self.can_miss_revocation
+                || now_ms < self.recently_confirmed_until_ms.load(Ordering::Acquire)
+                || fence.has_lease())
+    }
+
+    /// Applies the revocations in `facts` to the known tokens, and to those that are added later.
+    pub(crate) fn set_facts(&self, new_facts: Facts) {
+        let mut facts = self.facts.lock();
+        *facts = new_facts;
+        self.replace_known(KnownTokens::clone(&self.known.load()), &facts);
+        self.tag_changes.notify_one();
+    }
+
+    fn replace_known(&self, mut known: KnownTokens, facts: &Facts) {
+        known.table.revoke_matching(|hash| facts.is_revoked(hash));
+        let known = Arc::new(known);
+        if self.known.swap(known.clone()).table != known.table {
+            self.changes.notify_one();
+            self.tag_changes.notify_one();
+        }
     }
 
     /// Dates a confirmation by its request, in boot time, because a pause can delay its response.
@@ -130,17 +148,13 @@ impl TokenCache {
         freshness: Option<TokenFreshness>,
         update: impl FnOnce(&mut TokenTable),
     ) {
-        let _guard = self.update_lock.lock();
+        let facts = self.facts.lock();
         let known = self.known.load_full();
         if known.table != *source || known.freshness < freshness {
             let mut table = known.table.clone();
             update(&mut table);
             let freshness = known.freshness.max(freshness);
-            let is_changed = table != known.table;
-            self.known.store(Arc::new(KnownTokens { table, freshness }));
-            if is_changed {
-                self.changes.notify_one();
-            }
+            self.replace_known(KnownTokens { table, freshness }, &facts);
         }
         if freshness == Some(TokenFreshness::Confirmed) {
             let until_ms = get_boot_time_ms().saturating_add(self.timeout_ms);
@@ -152,12 +166,6 @@ impl TokenCache {
 /// A node that every revocation needs cannot miss an acknowledged one.
 fn can_miss_revocation(group_size: usize) -> bool {
     get_required_copy_count(group_size) < group_size
-}
-
-pub(crate) async fn detect_pauses(node: &Node) {
-    if can_miss_revocation(node.group.len()) {
-        node.api_tokens.pauses.record_ticks().await;
-    }
 }
 
 /// Brings the cache up to date with every change committed before the call. Concurrent calls share
@@ -194,42 +202,9 @@ pub(crate) async fn follow_stored_tokens(node: &Node, replica: &Replica) {
     }
 }
 
-/// Without a lease, asks the aggregators whether the group has continued without this node. A node
-/// cannot otherwise tell siblings that are down from ones that have revoked a token.
-pub(crate) async fn detect_missed_entries(node: &Node, replica: &Replica) {
-    let cache = &node.api_tokens;
-    loop {
-        tokio::time::sleep(WITNESS_READ_INTERVAL).await;
-        // Without a confirmation there is nothing to end, and a start reads the witness anyway.
-        if !cache.was_ever_confirmed() {
-            continue;
-        }
-        let check = async {
-            let witness = node.history.read_witness().await;
-            matches!(is_witness_on_disk(node, replica, witness).await, Ok(false))
-        };
-        let wait_for_lease = async {
-            while !node.has_lease() {
-                tokio::time::sleep(WITNESS_READ_INTERVAL).await;
-            }
-        };
-        let lacks_witness = tokio::select! {
-            biased;
-            () = wait_for_lease => false,
-            lacks_witness = check => lacks_witness,
-        };
-        cache.lacks_witness.store(lacks_witness, Ordering::Release);
-    }
-}
-
-/// Returns the response to `Request::ApiTokens`. It has no freshness below `Confirmed`, because a
-/// peer of release 0.3.0 would count this disk towards a majority that confirms its own table.
+/// Returns the response to `Request::ApiTokens`.
 pub(crate) fn get_known_tokens(node: &Node) -> impl Serialize {
-    let mut known = KnownTokens::clone(&node.api_tokens.known.load());
-    known
-        .freshness
-        .take_if(|freshness| *freshness < TokenFreshness::Confirmed);
-    known
+    KnownTokens::clone(&node.api_tokens.known.load())
 }
 
 #[cfg(test)]
@@ -252,6 +227,8 @@ mod tests {
         (store.create_api_token(holder, &secret).await)
             .unwrap()
             .unwrap();
+        store.enable_fence([0; 32]);
+        store.record_fence_read(|| Duration::ZERO);
         let (pause_guard, pause_end) = std::sync::mpsc::channel::<()>();
         store.inner.runtime.spawn(async move { pause_end.recv() });
         wait_until("the lease has expired", || !store.is_ready()).await;
@@ -277,7 +254,7 @@ mod tests {
             (Some(7_200_000), 3, Some(2)),
         ] {
             let (cache, start_ms) = (TokenCache::new(timeout_ms, group_size), get_boot_time_ms());
-            assert!(!cache.is_confirmed());
+            assert!(!cache.is_confirmed(&Fence::default()));
             cache.confirm_table(&TokenTable::default(), Inheritance::Allowed);
             let until_ms = cache.confirmed_until_ms.load(Ordering::Acquire);
             let hours = (until_ms < u64::MAX).then(|| (until_ms - start_ms) / 3_600_000);

@@ -32,9 +32,9 @@ const REVOCATION_EXCHANGE_INTERVAL: Duration = Duration::from_millis(10);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a starting node waits for missing peers before it uses its own table for diagnosis.
 const MISSING_PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a revocation waits for the aggregators to have a witness of it. It is below the
+/// How long a revocation waits for the aggregators to have its tag and its witness. It is below the
 /// clients' hedge delay of 2 s, because the hedge of a token that revokes itself gets 401.
-const WITNESS_TIMEOUT: Duration = Duration::from_millis(1_500);
+const AGGREGATOR_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Tokens whose changes share a log entry. That is at most 200 KB.
 const MAX_TOKENS_PER_ENTRY: usize = 1000;
 
@@ -162,26 +162,48 @@ pub(crate) async fn commit_known_tokens(node: &Node) -> Result<(), Unavailabilit
 
 /// Waits until the committed revocation of `name` is in effect on as many nodes as have logged it.
 /// A follower that has only logged it would not apply it without a leader.
+///
+/// Returns whether no node can miss it: each one has applied it, or the fence has stored its tag.
 pub(super) async fn wait_for_revocation(
     node: &Node,
     name: TokenName,
-) -> Result<(), Unavailability> {
+) -> Result<bool, Unavailability> {
     let deadline = Instant::now() + node.get_request_timeout();
-    while Instant::now() < deadline {
-        let responses = fetch_peer_tables(node).await;
-        let peer_count = responses
-            .iter()
-            .filter(|known| known.table.is_revoked(name))
-            .count();
-        if node.api_tokens.get_table().is_revoked(name)
-            && peer_count + 1 >= get_required_copy_count(node.group.len())
-        {
-            // The witness tells a node that is cut off, and a group on older volumes. No other
-            // organization may prevent a revocation.
-            let _ = tokio::time::timeout(WITNESS_TIMEOUT, wait_for_publication(node)).await;
-            return Ok(());
+    while count_revoking_nodes(node, name).await < get_required_copy_count(node.group.len()) {
+        if Instant::now() >= deadline {
+            return Err(Unavailability::Timeout);
         }
         sleep(REVOCATION_EXCHANGE_INTERVAL).await;
     }
-    Err(Unavailability::Timeout)
+    let wait_for_tag = async {
+        while !store_revocation_tags(node, name) {
+            sleep(REVOCATION_EXCHANGE_INTERVAL).await;
+        }
+    };
+    // The witness shows a group on older volumes that it is behind.
+    let stored = future::join(wait_for_tag, wait_for_publication(node));
+    let _ = tokio::time::timeout(AGGREGATOR_TIMEOUT, stored).await;
+    Ok(store_revocation_tags(node, name)
+        || get_required_copy_count(node.group.len()) == node.group.len()
+        || count_revoking_nodes(node, name).await == node.group.len())
+}
+
+/// Returns the number of nodes that have applied the revocation of `name`, or 0 if this node has not.
+async fn count_revoking_nodes(node: &Node, name: TokenName) -> usize {
+    let responses = fetch_peer_tables(node).await;
+    let peers = (responses.iter()).filter(|known| known.table.is_revoked(name));
+    match node.api_tokens.get_table().is_revoked(name) {
+        true => peers.count() + 1,
+        false => 0,
+    }
+}
+
+/// Returns whether the fence has stored the revocation of `name`.
+fn store_revocation_tags(node: &Node, name: TokenName) -> bool {
+    let (fence, table) = (&node.history.fence, node.api_tokens.get_table());
+    let tags: Option<Vec<_>> = (table.list_revoked())
+        .filter(|&(_, other)| other == name)
+        .map(|(hash, _)| fence.facts.borrow().compute_revocation_tag(hash))
+        .collect();
+    tags.is_some_and(|tags| fence.store_tags(&tags))
 }

@@ -3,7 +3,6 @@
 pub(crate) mod cache;
 pub(crate) mod exchange;
 pub(crate) mod inheritance;
-mod pauses;
 pub(crate) mod table;
 
 use std::sync::Arc;
@@ -40,7 +39,7 @@ impl Store {
     ) -> Result<Option<Caller>, Unavailability> {
         let node = &self.inner.node;
         let hash = hash_credential(credential);
-        let (mut record, freshness) = node.api_tokens.find_record(&hash);
+        let (mut record, freshness) = node.api_tokens.find_record(&hash, &node.history.fence);
         let is_final_rejection = match (record, credential) {
             (Some(record), _) => record.is_revoked,
             (None, Credential::Secret(secret)) => !TokenSecret::is_well_formed(secret),
@@ -60,7 +59,7 @@ impl Store {
         if let Some(timeout) = refresh_timeout {
             self.run_on_store_thread(|node| async move { refresh_tokens(&node, timeout).await })
                 .await?;
-            (record, _) = node.api_tokens.find_record(&hash);
+            (record, _) = node.api_tokens.find_record(&hash, &node.history.fence);
         }
         if required > TokenFreshness::Local
             && !node.history.is_current()
@@ -79,7 +78,8 @@ impl Store {
 
     /// Returns whether [`Self::find_caller`] can answer with [`TokenFreshness::Confirmed`].
     pub fn has_confirmed_api_tokens(&self) -> bool {
-        self.inner.node.api_tokens.is_confirmed()
+        let node = &self.inner.node;
+        node.api_tokens.is_confirmed(&node.history.fence)
     }
 
     /// Creates the token with which `secret` identifies `holder`, with the durability of a save.
@@ -91,6 +91,10 @@ impl Store {
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
         let hash = hash_credential(Credential::Secret(secret.as_str().as_bytes()));
         self.wait_for_history_check().await?;
+        // A table that was lost and restored may lack the revoked token with this secret.
+        if (self.inner.node.history.fence.facts.borrow()).is_revoked(&hash) {
+            return Ok(Err(TokenError::AlreadyUsed));
+        }
         let change = TokenChange::Create(holder, hash);
         let result = self.change_api_token(holder.name, change).await?;
         // After an accepted loss, old disks that pass the history check would refuse to inherit it.
@@ -101,7 +105,8 @@ impl Store {
     }
 
     /// Revokes a token permanently, with the durability of a save. It waits for no other member.
-    /// In a store that may be old it takes effect, and fails. The caller's runtime needs a timer.
+    /// In a store that may be old, or if another node may miss it, it takes effect and fails.
+    /// The caller's runtime needs a timer.
     pub async fn revoke_api_token(
         &self,
         name: TokenName,
@@ -177,12 +182,12 @@ impl Store {
             else {
                 return Err(Unavailability::InvalidMessage);
             };
-            if is_revoked && result.is_ok() {
-                wait_for_revocation(&node, name).await?;
-            }
-            Ok(result)
+            let is_complete =
+                !is_revoked || result.is_err() || wait_for_revocation(&node, name).await?;
+            Ok(is_complete.then_some(result))
         };
-        let result = self.run_on_store_thread(task).await?;
+        let result =
+            (self.run_on_store_thread(task).await?).ok_or(StoreError::UnfencedRevocation)?;
         Ok(result.map(|scopes| {
             TokenRecord {
                 holder: Caller { name, scopes },

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) type SecretHash = [u8; 32];
 
 /// Stands for the `http.api_token` of every node, whatever its value.
-const CONFIG_HASH: SecretHash = [0; 32];
+pub(crate) const CONFIG_HASH: SecretHash = [0; 32];
 
 pub(crate) fn hash_credential(credential: Credential) -> SecretHash {
     match credential {
@@ -105,6 +105,11 @@ impl TokenTable {
         records.peek().is_some() && records.all(|record| record.is_revoked)
     }
 
+    pub(crate) fn list_revoked(&self) -> impl Iterator<Item = (SecretHash, TokenName)> {
+        let revoked = self.0.iter().filter(|(_, record)| record.is_revoked);
+        revoked.map(|(&hash, record)| (hash, record.holder.name))
+    }
+
     pub(super) fn find_record(&self, hash: &SecretHash) -> Option<TokenRecord> {
         self.0.get(hash).copied()
     }
@@ -175,10 +180,17 @@ impl TokenTable {
 
     /// Revokes the tokens that `other` has revoked, even the last with the scope `admin`.
     pub(super) fn adopt_revocations(&mut self, other: &Self) {
-        for (hash, record) in &mut self.0 {
-            record.is_revoked |= other
+        self.revoke_matching(|hash| {
+            other
                 .find_record(hash)
-                .is_some_and(|other| other.is_revoked);
+                .is_some_and(|other| other.is_revoked)
+        });
+    }
+
+    /// Revokes the tokens whose hashes satisfy `is_revoked`, even the last with the scope `admin`.
+    pub(super) fn revoke_matching(&mut self, is_revoked: impl Fn(&SecretHash) -> bool) {
+        for (hash, record) in &mut self.0 {
+            record.is_revoked = record.is_revoked || is_revoked(hash);
         }
     }
 

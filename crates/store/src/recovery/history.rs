@@ -5,7 +5,7 @@
 //! overwrites no other log, and a node whose disk has the entry founds the next generation.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,10 +16,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
-use super::isolation::Isolation;
 use super::rules;
 use crate::codec::encode;
 use crate::error::Unavailability;
+use crate::fence::facts::PassedCheck;
+use crate::fence::{Fence, update_facts};
 use crate::lease::read_current_state;
 use crate::node::Node;
 use crate::raft_types::{LogId, RaftId};
@@ -282,9 +283,7 @@ impl Run {
 pub(crate) struct History {
     pub source: SetOnce<WitnessSource>,
     pub settings: OnceLock<HistorySettings>,
-    pub isolation: Isolation,
-    /// The highest history number in the witness of any single aggregator.
-    pub max_reported_number: AtomicU64,
+    pub fence: Fence,
     run: Mutex<Run>,
     /// Whether `run.result` is `Ok`, for lookups.
     is_current: AtomicBool,
@@ -298,8 +297,7 @@ impl History {
         Self {
             source: SetOnce::new(),
             settings: OnceLock::new(),
-            isolation: Isolation::default(),
-            max_reported_number: 0.into(),
+            fence: Fence::default(),
             run: Mutex::new(Run::new()),
             is_current: false.into(),
             was_behind: false.into(),
@@ -421,6 +419,7 @@ async fn wait_for_unknown_witness(node: &Node, replica: &Replica, mut verified: 
                 Ok(true) => verified = witness,
                 _ => return,
             }
+            record_passed_check(node, identity, number);
         }
     }
 }
@@ -436,17 +435,15 @@ pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
     let mut server_metrics = replica.raft.server_metrics();
     history.set_result(Err(HistoryError::NoWitness));
     loop {
-        let (term, isolation_count) = (get_leader_term(), history.isolation.get_ended_count());
-        let witness = history.read_witness().await;
-        if history.run.lock().witness.replace(witness).is_none() {
-            history.set_result(Err(HistoryError::Unconfirmed));
-        }
+        let term = get_leader_term();
         // A disk failure is recorded, and ends this run.
-        if wait_until_satisfied(node, replica, witness).await.is_err() {
+        let Ok(witness) = (tokio::select! {
+            result = check_history(node, replica) => result,
+            error = unverify_ended_history(node, replica) => Err(error),
+        }) else {
             return;
-        }
+        };
         history.run.lock().witness_term = term;
-        history.isolation.record_check(isolation_count);
         let mut unknown_witness = std::pin::pin!(wait_for_unknown_witness(node, replica, witness));
         while get_leader_term().is_none_or(|current| Some(current) == term) {
             tokio::select! {
@@ -458,12 +455,77 @@ pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
     }
 }
 
-/// Keeps `witness` until the group starts a later history. A leader of release 0.3.0 would publish over it.
-async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) -> io::Result<()> {
-    let (history, storage) = (&node.history, &replica.storage);
+/// Returns whether the fence shows that the history of the applied state or of the last check has ended.
+pub(crate) fn has_history_ended(node: &Node) -> bool {
+    let fence = &node.history.fence;
+    fence.is_check_outdated()
+        || (node.get_replica())
+            .is_ok_and(|replica| get_applied_history(&replica) < fence.get_newest_history())
+}
+
+fn get_applied_history(replica: &Replica) -> u64 {
+    (replica.storage.machine).inspect_progress(|progress| get_history_number(progress.epoch))
+}
+
+/// Records the end of the history in the marker, for a later process that reaches no aggregator.
+async fn unverify_ended_history(node: &Node, replica: &Replica) -> io::Error {
+    let mut facts = node.history.fence.facts.subscribe();
+    loop {
+        let attestor = node.directory.attestor.clone();
+        if has_history_ended(node) {
+            let record_check = move || attestor.record_history_check(false);
+            if let Err(error) = replica.storage.disk.run(record_check).await {
+                return error;
+            }
+        }
+        (facts.changed().await).expect("the node owns the sender");
+    }
+}
+
+fn record_passed_check(node: &Node, identity: HistoryIdentity, witness_history: u64) {
+    let check = PassedCheck {
+        store_history: identity.number,
+        witness_history,
+    };
+    update_facts(node, |facts| facts.record_check(check));
+}
+
+/// Reads the witness, and returns it once the group has it or has accepted its loss.
+async fn check_history(node: &Node, replica: &Replica) -> io::Result<Witness> {
+    let history = &node.history;
+    // Old disks may lack a revocation that has a tag and no witness.
+    history.fence.wait_for_first_read().await;
+    let newest_history = history.fence.get_newest_history();
+    let mut witness = history.read_witness().await;
+    if history.run.lock().witness.replace(witness).is_none() {
+        history.set_result(Err(HistoryError::Unconfirmed));
+    }
     while read_current_state(node, replica, true).await.is_err() {
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
+    if get_history_number(witness.epoch).max(get_applied_history(replica)) < newest_history {
+        // Committee 0 has lost the witness of a history that this group lacks.
+        witness = Witness {
+            epoch: newest_history << HISTORY_NUMBER_SHIFT,
+            ..Witness::default()
+        };
+        history.run.lock().witness = Some(witness);
+    }
+    let identity = wait_until_satisfied(node, replica, witness).await?;
+    let witness_history = get_history_number(witness.epoch).max(newest_history);
+    record_passed_check(node, identity, witness_history);
+    history.was_behind.store(false, Ordering::Relaxed);
+    history.set_result(Ok(()));
+    Ok(witness)
+}
+
+/// Keeps the group behind until it has `witness` or starts a later history.
+async fn wait_until_satisfied(
+    node: &Node,
+    replica: &Replica,
+    witness: Witness,
+) -> io::Result<HistoryIdentity> {
+    let (history, storage) = (&node.history, &replica.storage);
     if !is_in_applied_state(node, replica, witness).await? {
         let attestor = node.directory.attestor.clone();
         let record_check = move || attestor.record_history_check(false);
@@ -476,7 +538,7 @@ async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) 
             .inspect_progress(|progress| progress.get_position().index);
         history.was_behind.store(true, Ordering::Relaxed);
         history.set_result(Err(HistoryError::Behind));
-        // An acceptance during this run counts whatever its epoch: release 0.4.0 names no witness.
+        // An acceptance during this run counts whatever its epoch: a sibling may have read another witness.
         let number = identity.number.max(get_history_number(witness.epoch));
         let is_accepted =
             |current: &AppliedState| get_history_number(current.progress.epoch) > number;
@@ -511,9 +573,7 @@ async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) 
         directory.attestor.record_history_check(true)
     };
     storage.disk.run(record_history).await?;
-    history.was_behind.store(false, Ordering::Relaxed);
-    history.set_result(Ok(()));
-    Ok(())
+    Ok(identity)
 }
 
 async fn read_identity(replica: &Replica) -> io::Result<HistoryIdentity> {
@@ -535,11 +595,7 @@ async fn is_in_applied_state(node: &Node, replica: &Replica, witness: Witness) -
 }
 
 /// The state can lack entries that the log has, as after a power loss.
-pub(crate) async fn is_witness_on_disk(
-    node: &Node,
-    replica: &Replica,
-    witness: Witness,
-) -> io::Result<bool> {
+async fn is_witness_on_disk(node: &Node, replica: &Replica, witness: Witness) -> io::Result<bool> {
     let last_log_id = replica.storage.log.get_last_log_id();
     let is_in_log = last_log_id.is_some_and(|last| witness.is_in_tail_of(last));
     Ok(is_in_log || is_in_applied_state(node, replica, witness).await?)

@@ -26,7 +26,6 @@ pub(crate) mod admission;
 pub(crate) mod attestation;
 pub(crate) mod coordinator;
 pub(crate) mod history;
-mod isolation;
 #[cfg(test)]
 mod model;
 pub(crate) mod rules;

@@ -1,12 +1,14 @@
 //! API tokens on nodes that are stale, waiting for their group, or started from an old disk.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use nilhaven_api::TokenFreshness::{Confirmed, Current, Local};
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
-use nilhaven_store::{Store, Witness};
+use nilhaven_store::{FenceTag, Store, StoreError, Witness};
 
 use crate::harness::*;
 
@@ -55,7 +57,33 @@ async fn revoke_token(group: &Group, name: &str) {
     panic!("20 attempts to revoke {name} failed");
 }
 
-fn publish_witnesses_at_gate(group: &Group) {
+/// A fence that stores tags only while it `is_reachable`.
+#[derive(Clone, Default)]
+pub struct TestFence {
+    pub is_reachable: Arc<AtomicBool>,
+    tags: Arc<Mutex<BTreeSet<FenceTag>>>,
+}
+
+impl TestFence {
+    pub fn connect_store(&self, store: &Store) {
+        let fence = self.clone();
+        store.set_fence_writer(Arc::new(move |tags| {
+            let is_reachable = fence.is_reachable.load(Ordering::Relaxed);
+            fence
+                .tags
+                .lock()
+                .unwrap()
+                .extend(tags.iter().filter(|_| is_reachable));
+            is_reachable
+        }));
+    }
+
+    pub fn list_tags(&self) -> BTreeSet<FenceTag> {
+        self.tags.lock().unwrap().clone()
+    }
+}
+
+pub fn publish_witnesses_at_gate(group: &Group) {
     for (_, store) in group.list_running() {
         let witness = group.witness.clone();
         store.set_write_gate(Arc::new(move |position, _| {
@@ -261,7 +289,7 @@ async fn a_revocation_beside_reports_does_not_wait_for_publication() {
 }
 
 #[tokio::test]
-async fn a_node_that_is_cut_off_stops_accepting_tokens_once_it_lacks_the_witness() {
+async fn a_node_that_is_cut_off_trusts_tokens_only_under_the_fence() {
     let group = Group::start(5).await;
     let secret = create_token(&group, "operator").await;
     let leader = group.find_leader().await;
@@ -270,21 +298,36 @@ async fn a_node_that_is_cut_off_stops_accepting_tokens_once_it_lacks_the_witness
     group.set_partition(isolated_node, true, true);
     wait_until("the lease ends", || !isolated.is_ready()).await;
     let check = || check_token(isolated, to_credential(&secret), Confirmed);
-    assert_eq!(check(), Some(true));
+    let fence = TestFence::default();
+    group
+        .list_running()
+        .for_each(|(_, store)| fence.connect_store(store));
+    isolated.enable_fence([0; 32]);
+    wait_until("the confirmation ends", || check().is_none()).await;
+    wait_until("a read of the fence confirms the token", || {
+        isolated.record_fence_read(|| Duration::ZERO);
+        check() == Some(true)
+    })
+    .await;
 
-    publish_witnesses_at_gate(&group);
-    let mut revocation_count = 0;
-    while *group.witness.borrow() == Some(Witness::default()) {
-        // On a busy machine, the wait for the witness can time out.
-        assert!(revocation_count < 20, "no revocation has a witness");
-        revocation_count += 1;
-        revoke_token(&group, "operator").await;
-    }
-    wait_until("the node refuses the token", || check().is_none()).await;
-    group.set_partition(isolated_node, false, false);
-    wait_until("the node knows the revocation", || check() == Some(false)).await;
-    wait_until("the node is confirmed", || {
-        isolated.has_confirmed_api_tokens()
+    let result = group
+        .get_store(leader)
+        .revoke_api_token("operator".parse().unwrap())
+        .await;
+    assert!(
+        matches!(result, Err(StoreError::UnfencedRevocation)),
+        "{result:?}"
+    );
+    fence.is_reachable.store(true, Ordering::Relaxed);
+    revoke_token(&group, "operator").await;
+    isolated.set_fence_tags(fence.list_tags());
+    assert_eq!(
+        check_token(isolated, to_credential(&secret), Local),
+        Some(false)
+    );
+    wait_until("the node accepts another token", || {
+        isolated.record_fence_read(|| Duration::ZERO);
+        check_token(isolated, Credential::Config, Confirmed) == Some(true)
     })
     .await;
 }
@@ -313,26 +356,4 @@ async fn a_revocation_that_every_node_has_gets_a_witness() {
     publish_witnesses_at_gate(&group);
     revoke_token(&group, "operator").await;
     assert_ne!(*group.witness.borrow(), Some(Witness::default()));
-}
-
-#[tokio::test]
-#[should_panic(expected = "the revoked token is accepted")]
-async fn known_issue_node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis() {
-    let group = Group::start(5).await;
-    let secret = create_token(&group, "operator").await;
-    let isolated_node = if group.find_leader().await == 4 { 3 } else { 4 };
-    group.set_partition(isolated_node, true, true);
-    publish_witnesses_at_gate(&group);
-    revoke_token(&group, "operator").await;
-    save_with_retries(group.get_store(0), create_reports(0..1)).await;
-
-    let check = |freshness| {
-        check_token(
-            group.get_store(isolated_node),
-            to_credential(&secret),
-            freshness,
-        )
-    };
-    wait_until("the node refuses queries", || check(Confirmed).is_none()).await;
-    assert_ne!(check(Local), Some(true), "the revoked token is accepted");
 }

@@ -1,5 +1,6 @@
 //! Groups whose disks are all empty or old, with a witness in place of the aggregators.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,9 +10,11 @@ use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSec
 use nilhaven_scoring::testing::{Status, TestService};
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use nilhaven_store::{
-    HistoryError, LogPosition, RetractOutcome, Role, SaveOutcome, Store, StoreConfig, StoreError,
+    FenceTag, HistoryError, LEASE_DURATION, LogPosition, RetractOutcome, Role, SaveOutcome, Store,
+    StoreConfig, StoreError,
 };
 
+use crate::api_tokens::{TestFence, publish_witnesses_at_gate};
 use crate::harness::{
     Group, copy_directory, create_reports, look_up_level, save_with_retries, wait_for_lookup,
     wait_until,
@@ -296,25 +299,6 @@ async fn two_lost_disks_leave_the_witness_of_a_later_leader_on_the_third() {
     (1..3).for_each(|offset| member.group.erase_disk((survivor + offset) % 3));
     member.group.start_all().await;
     member.group.wait_for_report_count(9, 1).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the witness omits an acknowledged write")]
-async fn known_issue_the_witness_omits_a_write_while_the_former_leader_is_down() {
-    let mut member = Member::start(3).await;
-    let published_witness = member.group.witness.borrow().unwrap();
-    save_with_retries(member.group.get_store(0), create_reports(10..11)).await;
-    let leader = member.group.find_leader().await;
-    member.group.kill_node(leader);
-    let get_witness =
-        || (member.group.list_running()).find_map(|(_, store)| store.get_leader_witness());
-    wait_until("the next leader has a witness", || get_witness().is_some()).await;
-    let witness_update = wait_until("the witness advances", || {
-        get_witness().is_some_and(|witness| witness != published_witness)
-    });
-    tokio::time::timeout(Duration::from_secs(2), witness_update)
-        .await
-        .expect("the witness omits an acknowledged write");
 }
 
 #[tokio::test]
@@ -626,85 +610,94 @@ async fn every_node_falls_behind_once_other_machines_have_started_a_history() {
 }
 
 #[tokio::test]
-async fn isolated_node_answers_no_lookup_until_it_has_read_the_witness_again() {
-    let member = Member::start(3).await;
-    let witness = member.group.witness.send_replace(None);
+async fn node_answers_lookups_only_under_a_lease_of_the_fence() {
+    let member = Member::start(1).await;
     let store = member.group.get_store(0);
-    store.record_aggregator_contact();
-    wait_until("lookups stop", || look_up_level(store, 9).is_none()).await;
-    assert!(store.get_report("report-9").await.unwrap().is_some());
-    store.record_aggregator_contact();
+    store.enable_fence([0; 32]);
+    store.record_fence_read(|| LEASE_DURATION);
     assert_eq!(look_up_level(store, 9), None);
-    member.group.witness.send_replace(witness);
     wait_until("lookups resume", || {
-        store.record_aggregator_contact();
+        store.record_fence_read(|| Duration::ZERO);
         look_up_level(store, 9).is_some()
     })
     .await;
-}
-
-#[tokio::test]
-async fn witness_of_a_later_history_at_one_aggregator_stops_lookups_until_a_majority_answers() {
-    let member = Member::start(3).await;
-    let witness = member.group.witness.send_replace(None);
-    let store = member.group.get_store(0);
-    store.record_witness_epoch((1 << 32) - 1);
-    assert!(!store.awaits_witness_after_isolation());
-    store.record_witness_epoch(1 << 32);
+    wait_until("the lease ends", || store.check_fence().is_err()).await;
     assert_eq!(look_up_level(store, 9), None);
-    member.group.witness.send_replace(witness);
-    wait_until("lookups resume", || look_up_level(store, 9).is_some()).await;
+    store.check_history_for_read().await.unwrap();
 }
 
-#[tokio::test]
-async fn witness_of_a_later_history_at_one_aggregator_stops_verified_reads() {
-    let member = Member::start(3).await;
-    let store = member.group.get_store(0);
-    save_with_retries(store, create_reports(100..101)).await;
-    let witness = member.group.witness.send_replace(None);
-    store.record_aggregator_contact();
-    wait_until("the node is isolated", || {
-        store.awaits_witness_after_isolation()
-    })
-    .await;
-    store.record_aggregator_contact();
-    store.check_history_for_read().await.unwrap();
-
-    store.record_witness_epoch(1 << 32);
-    let result = store.check_history_for_read().await;
+/// Accepts a loss on other machines, which fails until the returned tags are stored.
+async fn start_history_elsewhere() -> BTreeSet<FenceTag> {
+    let mut member = Member::start(1).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let (store, fence) = (member.group.get_store(0), TestFence::default());
+    publish_witnesses_at_gate(&member.group);
+    fence.connect_store(store);
+    let result = store.accept_loss(None).await;
     assert!(
-        matches!(
-            result,
-            Err(StoreError::History(HistoryError::UnverifiedRead))
-        ),
+        matches!(result, Err(StoreError::UnfencedHistory)),
         "{result:?}"
     );
-
-    member.group.witness.send_replace(witness);
-    wait_until("the history check passes", || {
-        store.record_aggregator_contact();
-        !store.awaits_witness_after_isolation()
-    })
-    .await;
-    store.check_history_for_read().await.unwrap();
+    fence.is_reachable.store(true, Ordering::Relaxed);
+    store.accept_loss(None).await.unwrap();
+    fence.list_tags()
 }
 
 #[tokio::test]
-async fn witness_of_a_later_history_stops_verified_reads_of_a_restarted_node() {
-    let mut member = Member::start(3).await;
+async fn ended_history_stops_lookups_and_reads_without_committee_0_and_after_a_restart() {
+    let (mut member, tags) = tokio::join!(Member::start(3), start_history_elsewhere());
     member.group.witness.send_replace(None);
-    member.group.kill_node(0);
-    member.group.start_node(0);
     let store = member.group.get_store(0);
+    store.set_fence_tags(tags.clone());
+    assert_eq!(look_up_level(store, 9), None);
+    assert!(store.check_history_for_read().await.is_err());
+
+    // Node 1 has not seen the tags, and so serves reads once every node votes again.
+    for node in [0, 1] {
+        member.group.kill_node(node);
+        member.group.start_node(node);
+        let store = member.group.get_store(node);
+        wait_until("the node votes", || {
+            matches!(store.get_status().role, Role::Follower | Role::Leader)
+        })
+        .await;
+    }
+    let store = member.group.get_store(1);
     let first_read = async {
         while store.check_history_for_read().await.is_err() {
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    let result = tokio::time::timeout(std::time::Duration::from_secs(60), first_read).await;
+    let result = tokio::time::timeout(Duration::from_secs(60), first_read).await;
     result.expect("the restarted node serves no read");
-    store.record_witness_epoch(1 << 32);
+    assert!(
+        member
+            .group
+            .get_store(0)
+            .check_history_for_read()
+            .await
+            .is_err()
+    );
+    store.set_fence_tags(tags);
     assert!(store.check_history_for_read().await.is_err());
+}
+
+#[tokio::test]
+async fn ended_history_is_behind_although_committee_0_has_lost_the_later_witness() {
+    let (member, tags) = tokio::join!(Member::start(1), start_history_elsewhere());
+    let store = member.group.get_store(0);
+    store.set_fence_tags(tags);
+    wait_until("the store is behind", || {
+        store.check_history() == Err(HistoryError::Behind)
+    })
+    .await;
+    publish_witnesses_at_gate(&member.group);
+    assert!(store.accept_loss(None).await.unwrap());
+    assert_eq!(store.identify_history().1.unwrap().number, 2);
+    member.group.witness.send_replace(None);
+    store.check_history_for_read().await.unwrap();
+    assert_eq!(wait_for_lookup(store, 9).await, 1);
 }
 
 #[tokio::test]
@@ -917,21 +910,4 @@ async fn restored_reports_are_readable_for_the_service_and_each_restore_needs_a_
     store.restore_retraction("report-0").await.unwrap();
     store.restore_reports(create_reports(2..3)).await.unwrap();
     assert!(store.accept_loss(None).await.is_err());
-}
-
-#[tokio::test]
-#[should_panic(expected = "an abandoned node answers")]
-async fn known_issue_abandoned_node_that_reaches_only_other_committees_stops_answering() {
-    let member = Member::start(1).await;
-    let store = member.group.get_store(0);
-    wait_for_lookup(store, 9).await;
-    // Committee 0, which has the witness of the new history, is unreachable.
-    member.group.witness.send_replace(None);
-    let started_at = std::time::Instant::now();
-    wait_until("a report of the new history must count", || {
-        store.record_aggregator_contact();
-        started_at.elapsed().as_secs() >= 5
-    })
-    .await;
-    assert_eq!(look_up_level(store, 10), None, "an abandoned node answers");
 }

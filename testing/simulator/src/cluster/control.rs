@@ -3,6 +3,7 @@
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::aggregator::Proposer;
 use nilhaven_protocol::decision_store::{DecisionStore as _, Marks};
+use nilhaven_protocol::fence::FenceTag;
 use nilhaven_protocol::message::{Outbox, Submit};
 use nilhaven_protocol::query::{PerIdentifier, QueryKey};
 use nilhaven_protocol::time::Micros;
@@ -247,6 +248,26 @@ impl Cluster {
         if let Some(Process::Member(process)) = &mut self.get_machine(node).process {
             process.driver.node.start_draining();
             self.request_step(node, 0);
+        }
+    }
+
+    /// Has the running member node `node` write `tag`, and returns whether that is stored.
+    pub fn store_fence_tag(&mut self, node: NodeId, tag: FenceTag) -> bool {
+        let Some(Process::Member(process)) = &mut self.get_machine(node).process else {
+            panic!("{node} is not a running member node");
+        };
+        let is_stored = process.driver.node.store_fence_tags(&[tag]);
+        self.request_step(node, 0);
+        is_stored
+    }
+
+    /// Returns the tags that the process of `node` knows, once it has completed a read of the fence.
+    pub fn get_fence_read(&mut self, node: NodeId) -> Option<Vec<FenceTag>> {
+        match &self.get_machine(node).process {
+            Some(Process::Member(process)) if process.fence.1.is_some() => {
+                Some(process.fence.0.clone())
+            }
+            _ => None,
         }
     }
 

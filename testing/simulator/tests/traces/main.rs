@@ -7,6 +7,7 @@ mod complete_verdicts;
 mod conflicts;
 mod covering;
 mod false_ballots;
+mod fence;
 mod flags;
 mod forecasts;
 mod gateway;
