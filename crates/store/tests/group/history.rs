@@ -231,11 +231,17 @@ async fn group_without_a_witness_overwrites_no_disk_and_exports_only_what_it_has
         member.return_real_disk(node);
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
-    member
-        .group
-        .get_store(0)
-        .check_history_for_unverified_read()
-        .await
+    let store = member.group.get_store(0);
+    let read_after_recovery = async {
+        loop {
+            match store.check_history_for_unverified_read().await {
+                Err(StoreError::Unavailable(_)) => tokio::task::yield_now().await,
+                result => break result,
+            }
+        }
+    };
+    (tokio::time::timeout(std::time::Duration::from_secs(60), read_after_recovery).await)
+        .unwrap()
         .unwrap();
     member.wait_for_error(HistoryError::NoWitness).await;
     member.group.witness.send_replace(witness);

@@ -1,0 +1,42 @@
+# Timing tests that passed by their seeds
+
+## Problem
+
+After messages grew for flags and log positions, `short_pauses_of_noisy_coordinators_lose_few_queries` failed at 0.9989 against 0.999, and the test of the noisy load passed or failed
+from one commit to the next. One more byte in a frame reorders every later event of a run, so it acts like a new seed.
+
+## Measurement
+
+Verdict fractions in six groups of eight seeds. The tests run the first group.
+
+| load | limit | code | 0-7 | 8-15 | 16-23 | 24-31 | 32-39 | 40-47 | all |
+|---|---|---|---|---|---|---|---|---|---|
+| short pauses | 0.999 | 0.5.0 | .99912 | .99857 | .99943 | .99861 | .99712 | .99853 | .99856 |
+| | | dba0cc56 | .99865 | .99856 | .99888 | .99853 | .99639 | .99903 | .99834 |
+| noisy | 0.9999 | 0.5.0 | 1 | .99981 | .99996 | .99982 | .99993 | .99997 | .99991 |
+| | | dba0cc56 | .99993 | .99994 | .99990 | .99962 | .99968 | .99991 | .99983 |
+
+Release 0.5.0 misses its own limits in four and two of six groups. The new code sends a quarter more bytes, and loses 56 queries in a run instead of 49, and 6 instead of 3.
+Both differences are within the noise of 48 seeds, but they point the same way, so a small real loss is likely.
+
+## Attempts to lose fewer
+
+Lost queries in a run with short pauses, each change alone:
+
+| change | seeds | before | after | price |
+|---|---|---|---|---|
+| a fourth OPRF server | 0-47, before flags | 53 | 41 | 15% more CPU time |
+| a cut-off 12 ms earlier | the same | 53 | 36 | 3.6% incomplete instead of 1.2% |
+| both | the same | 53 | 42 | |
+| a cut-off 4 ms earlier | 8-31 | 46 | 36 | 1.5% incomplete instead of 1.0% |
+| no slack for the spare acceptors' shares | 8-31 | 46 | 38 | 3% more frames |
+| both | 8-31 | 46 | 52 | |
+| a successor prepares after 8 ms instead of 20 | 8-31 | 46 | 43 | |
+
+The limit allows 34. None reaches it, and each combination is worse than its parts, so most of these gains are noise too. Picking the one under which seeds 0 to 7 pass would only have hidden that.
+Most traced losses had a late accept, which a backup coordinator addresses and a constant does not. Nothing was merged.
+
+## Decision
+
+A check that fails keeps its load, seeds and limit, and is a known issue that is expected to fail. Its other assertions stay in the regular test, with a new regression limit: the worst group of 0.5.0, rounded down.
+**That regular limit is lower than the old one.** The old one should return with the backup coordinator, over enough seeds to mean something.
