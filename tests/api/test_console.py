@@ -218,6 +218,22 @@ def test_clear_that_omits_members_is_incomplete(cluster, page):
     expect(form.locator(".success")).to_have_count(0)
 
 
+def test_tampered_entry_is_shown_without_its_sums(cluster, page):
+    def mark_tampered(route):
+        entry = {"verdict": "suspicious", "score_sum": 0, "flagged_by": 0, "tampered": True}
+        route.fulfill(json=route.fetch().json() | {"verdict": "suspicious", "identifiers": [entry]})
+
+    page.route("**/v1/verdicts", mark_tampered)
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    fill_identifier(form, "device", "d-1")
+    submit_until(form, "^suspicious")
+    expect(form.locator("tbody td")).to_have_text(
+        ["device d-1", "suspicious", "falsified by a member", "\N{EN DASH}"]
+    )
+    expect(form.locator(".success")).to_have_count(0)
+
+
 def test_input_cannot_change_during_a_slow_request(cluster, page):
     sign_in(page, cluster.members[0][0])
     form = page.locator("#query-form")

@@ -214,6 +214,19 @@ mod tests {
     }
 
     #[test]
+    fn tampered_entry_is_shown_without_its_sums() {
+        let format_json = |text| format_entry(&serde_json::from_str(text).unwrap());
+        assert_eq!(
+            format_json(r#"{"verdict":"suspicious","score_sum":0,"flagged_by":0,"tampered":true}"#),
+            "suspicious  tampered: a member has falsified the sums"
+        );
+        assert_eq!(
+            format_json(r#"{"verdict":"suspicious","score_sum":2,"flagged_by":1}"#),
+            "suspicious  flagged_by 1  score_sum 2"
+        );
+    }
+
+    #[test]
     fn an_identifier_after_an_empty_device_makes_a_list() {
         assert!(is_identifier_list("device: email:payee@example.com"));
         assert!(!is_identifier_list("device: d-17"));
