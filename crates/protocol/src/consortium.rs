@@ -32,6 +32,8 @@ pub struct Consortium {
     /// Of each member's holders, those that had the other kind in an earlier version, under that
     /// kind. They answer from what they hold until the member, which may be absent, publishes again.
     pub former_holders: Vec<Holders>,
+    /// For each member index, the last version that removed all of its holders of one kind, or 0.
+    min_flag_key_versions: Vec<u32>,
     member_indices: HashMap<MemberId, usize>,
 }
 
@@ -59,6 +61,7 @@ impl Consortium {
                 .collect(),
             holders,
             former_holders: vec![Holders::default(); manifest.members.len()],
+            min_flag_key_versions: vec![0; manifest.members.len()],
             manifest,
             cohorts,
             cohort_indices,
@@ -66,7 +69,7 @@ impl Consortium {
         }
     }
 
-    /// Derives [`Self::former_holders`] from the preceding version.
+    /// Derives [`Self::former_holders`] and `min_flag_key_versions` from the preceding version.
     fn inherit_holders(&mut self, previous: &Self) {
         let members = &self.manifest.members;
         let get_previous_index = |index: usize| previous.get_member_index(members[index].id);
@@ -75,7 +78,7 @@ impl Consortium {
                 continue;
             };
             let earlier = previous.list_possible_holders(previous_index);
-            let intersect = |indices: &[usize], earlier_indices: &[usize]| {
+            let intersect = |indices: &[usize], earlier_indices: &[usize]| -> Vec<usize> {
                 let is_earlier = |&index: &usize| {
                     get_previous_index(index).is_some_and(|index| earlier_indices.contains(&index))
                 };
@@ -84,6 +87,15 @@ impl Consortium {
             self.former_holders[owner_index] = Holders {
                 table: intersect(&holders.key, &earlier.table),
                 key: intersect(&holders.table, &earlier.key),
+            };
+            let all_holders = [&holders.table[..], &holders.key].concat();
+            let keeps_both_kinds = [&earlier.table, &earlier.key]
+                .iter()
+                .all(|indices| !intersect(&all_holders, indices).is_empty());
+            self.min_flag_key_versions[owner_index] = if keeps_both_kinds {
+                previous.min_flag_key_versions[previous_index]
+            } else {
+                self.manifest.version
             };
         }
     }
@@ -111,6 +123,13 @@ impl Consortium {
     /// Returns what determines the flag keys of `owner` in this version.
     pub fn get_holders_hash(&self, owner: MemberId) -> Option<[u8; 32]> {
         Some(self.holders_hashes[self.get_member_index(owner)?])
+    }
+
+    /// Returns whether this version's batches may name the flag keys that `owner` had in `key_version`. They
+    /// may not if no cover can use them, because two former holders would recognize the owner's flags.
+    pub fn allows_flag_key_version(&self, owner: MemberId, key_version: u32) -> bool {
+        (self.get_member_index(owner))
+            .is_some_and(|index| key_version >= self.min_flag_key_versions[index])
     }
 
     /// Returns the index of `member` in this version's member list.

@@ -46,3 +46,17 @@ fn holder_answers_under_an_earlier_kind_only_while_it_stays_a_holder() {
         expected
     );
 }
+
+#[test]
+fn flag_keys_are_allowed_until_no_holder_of_one_kind_remains() {
+    let versions = create_versions(&[(&[1], &[2]), (&[2], &[1]), (&[3], &[4]), (&[1, 3], &[2, 4])]);
+    let list_allowed_versions = |manifest_version| {
+        let consortium = &versions.get(manifest_version).unwrap().consortium;
+        let is_allowed =
+            |&key_version: &u32| consortium.allows_flag_key_version(MemberId(0), key_version);
+        Vec::from_iter((1..=manifest_version).filter(is_allowed))
+    };
+    assert_eq!(list_allowed_versions(2), [1, 2]);
+    assert_eq!(list_allowed_versions(3), [3]);
+    assert_eq!(list_allowed_versions(4), [3, 4]);
+}

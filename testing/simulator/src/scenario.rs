@@ -81,7 +81,20 @@ impl Fixture {
         scenario: Scenario,
         member: MemberId,
     ) -> Arc<Self> {
-        Arc::new(Self::generate(scenario, true, Some(member)))
+        Self::generate_with_manifests(scenario, |manifests| {
+            for manifest in manifests {
+                let entry = &mut manifest.members[usize::from(member.0)];
+                entry.declaration.holders = Some(NamedHolders::default());
+            }
+        })
+    }
+
+    /// Like [`Self::load`], but applies `edit_manifests` to all versions. The result is not cached.
+    pub fn generate_with_manifests(
+        scenario: Scenario,
+        edit_manifests: impl FnOnce(&mut [Manifest]),
+    ) -> Arc<Self> {
+        Arc::new(Self::generate(scenario, true, edit_manifests))
     }
 
     /// A key ceremony costs more than a whole schedule.
@@ -91,7 +104,7 @@ impl Fixture {
         let mut fixtures = FIXTURES
             .lock()
             .expect("generating a fixture does not panic");
-        let generate = || Arc::new(Self::generate(scenario, authenticates_sums, None));
+        let generate = || Arc::new(Self::generate(scenario, authenticates_sums, |_| {}));
         fixtures
             .entry((scenario, authenticates_sums))
             .or_insert_with(generate)
@@ -101,7 +114,7 @@ impl Fixture {
     fn generate(
         scenario: Scenario,
         authenticates_sums: bool,
-        uncovered_member: Option<MemberId>,
+        edit_manifests: impl FnOnce(&mut [Manifest]),
     ) -> Self {
         // Seven members form cohorts of 2, 2 and 3, which covers every case of the cohort rule.
         let (member_count, cohort_size, min_responders) = match scenario.mode {
@@ -122,10 +135,6 @@ impl Fixture {
             authenticates_sums,
             ..consortium.manifest
         }];
-        if let Some(member) = uncovered_member {
-            let entry = &mut manifests[0].members[usize::from(member.0)];
-            entry.declaration.holders = Some(NamedHolders::default());
-        }
         for committee in 1..scenario.committee_count {
             let mut manifest = manifests[usize::from(committee) - 1].draft_successor();
             manifest.routing.push(RoutingEntry {
@@ -134,6 +143,7 @@ impl Fixture {
             });
             manifests.push(manifest);
         }
+        edit_manifests(&mut manifests);
         let oprf_key =
             CombinedKey::from_shares(&manifests[0].oprf.public_keys, &consortium.key_shares)
                 .expect("the shares are valid");

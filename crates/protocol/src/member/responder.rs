@@ -182,6 +182,9 @@ impl Responder {
             let key_source = context
                 .versions
                 .get(key_version)
+                .filter(|_| {
+                    (version.consortium).allows_flag_key_version(context.member, key_version)
+                })
                 .ok_or(DeclineCause::ManifestVersion(key_version))?;
             let flags = (key_source.secrets.flag_keys).derive_flags(&opened.digest, levels.len());
             let values = (levels.into_iter().zip(flags).zip(&opened.sum_keys))

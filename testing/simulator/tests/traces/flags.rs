@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use nilhaven_crypto::sharing::{Contribution, FieldElement, FlagKeys};
-use nilhaven_manifest::{MemberId, Verdict};
+use nilhaven_manifest::{Holders, MemberId, NamedHolders, Verdict};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{AggregatorMessage, BatchReply, MemberMessage, StandbyReply};
 use nilhaven_protocol::value::SumFormat;
@@ -116,7 +116,10 @@ fn start_with_tables_of_version_1() -> Cluster {
         committee_count: 2,
         ..start_system(1).fixture.scenario
     };
-    let mut cluster = Cluster::new(scenario, 1);
+    install_version_2(Cluster::new(scenario, 1))
+}
+
+fn install_version_2(mut cluster: Cluster) -> Cluster {
     for node in cluster.list_nodes() {
         cluster.install_manifest(node, 2);
     }
@@ -205,4 +208,60 @@ fn holders_answer_only_if_the_batch_names_their_flag_keys() {
             .iter()
             .all(|reply| *reply == StandbyReply::UnknownVersion)
     );
+}
+
+/// Installs a manifest version 2 in which `edit_holders` has changed the holders of [`OWNER`].
+pub fn start_with_changed_holders(edit_holders: impl FnOnce(&mut Holders)) -> Cluster {
+    let scenario = Scenario {
+        committee_count: 2,
+        ..start_system(1).fixture.scenario
+    };
+    let fixture = Fixture::generate_with_manifests(scenario, |manifests| {
+        let owner_index = usize::from(OWNER.0);
+        let mut holders = manifests[0].assign_holders().swap_remove(owner_index);
+        edit_holders(&mut holders);
+        let get_name = |&index: &usize| manifests[0].members[index].name.clone();
+        let [table, key] =
+            [holders.table, holders.key].map(|indices| indices.iter().map(get_name).collect());
+        manifests[1].members[owner_index].declaration.holders = Some(NamedHolders { table, key });
+    });
+    install_version_2(Cluster::from_fixture(fixture, 1))
+}
+
+/// Runs a query whose batch names the flag keys of version 1 for [`OWNER`], which must decline it.
+#[track_caller]
+pub fn assert_flag_keys_of_version_1_are_refused(cluster: &mut Cluster) {
+    query_tally(cluster);
+    let replies = Rc::new(RefCell::new(Vec::new()));
+    let recorded_replies = replies.clone();
+    cluster.alter_frames(move |frame| match &mut frame.message {
+        Message::Aggregator(AggregatorMessage::Batch(request)) => {
+            Arc::make_mut(&mut request.batch).flag_key_versions = vec![(OWNER, 1)];
+        }
+        Message::Member(MemberMessage::BatchReply { reply, .. })
+            if is_node_of(frame.sender, &[OWNER.0.into()]) =>
+        {
+            recorded_replies.borrow_mut().push(reply.clone())
+        }
+        _ => {}
+    });
+    run_query(cluster);
+    let has_scores = |reply: &BatchReply| matches!(reply, BatchReply::Scores(scores) if !scores.values.is_empty());
+    assert!(
+        !replies.borrow().iter().any(has_scores),
+        "the owner answers under flag keys that two former holders have"
+    );
+    assert!(replies.borrow().contains(&BatchReply::Decline));
+}
+
+#[test]
+fn a_member_without_a_former_holder_of_one_kind_refuses_their_flag_keys() {
+    let edits: [fn(&mut Holders); 3] = [
+        |holders| *holders = Holders::default(),
+        |holders| holders.table = holders.key.split_off(1),
+        |holders| holders.key = holders.table.split_off(1),
+    ];
+    for edit_holders in edits {
+        assert_flag_keys_of_version_1_are_refused(&mut start_with_changed_holders(edit_holders));
+    }
 }

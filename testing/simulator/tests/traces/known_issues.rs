@@ -110,6 +110,16 @@ fn known_issue_a_member_lowers_a_tally_to_one_flag() {
 }
 
 #[test]
+#[should_panic(expected = "the owner answers under flag keys that two former holders have")]
+fn known_issue_flag_keys_outlast_a_partial_change_of_holders() {
+    let mut cluster = crate::flags::start_with_changed_holders(|holders| {
+        holders.table.pop();
+        holders.key.pop();
+    });
+    crate::flags::assert_flag_keys_of_version_1_are_refused(&mut cluster);
+}
+
+#[test]
 #[should_panic(expected = "a new query ID gets a conflict")]
 fn known_issue_a_coordinator_decides_a_query_id_for_another_request() {
     let mut cluster = start_system(1);
