@@ -1,12 +1,12 @@
 //! Stops an import if an identifier column has only its name to recommend it over another column.
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{collections::BTreeMap, net::IpAddr, sync::LazyLock};
 
 use nilhaven_identifier::{IdentifierType, is_missing_value, normalize};
 use regex::Regex;
 
 use super::{
-    Field, ReadOptions,
+    ColumnMapping, Field, ReadOptions,
     columns::{is_same_name, resolve_column},
     device_descriptions::is_device_description,
     device_format::{DATE, DeviceFormat, compile_pattern, is_text},
@@ -16,16 +16,22 @@ use super::{
 const SAMPLE_VALUES: usize = 100;
 /// Bounds the memory for a JSON file whose keys are data.
 const MAX_COLUMNS: usize = 1000;
+const REMAPPING_ADVICE: &str = "the file has no report_id, so other columns give new reports: if an earlier release imported it, choose the same columns, or first retract its reports and remove the rows of cleared cases";
 
 static ACCOUNT_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)acco?u?n?t|a/c|[ib]ban|kont[oa]|compte|cuenta|cont[oa]\b|rekening|rachun|payee|benefi|counterpart|recipient|creditor",
+        r"(?i)acco?u?n?t|a/c|[ib]ban|kont[oa]|compte|cuenta|cont[oa]\b|rekening|rachun|účet|számla|hesa[pb]|сч[её]т|账号|口座",
+    )
+});
+static COUNTERPARTY_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?i)payee|b[eé]n[eé]fi|co(unter|ntr[aeo]).?part|recipient|creditor|destina|empf(ä|ae)nger|[gt]egen|mot(part|ta)|odbiorc|получател",
     )
 });
 static BANK_CODE_NAME: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"(?i)sort.?code|routing"));
 static PHONE_NAME: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"(?i)phone|mobil|msisdn|\bt[eé]l"));
+    LazyLock::new(|| compile_pattern(r"(?i)phone|mobil|msisdn|caller|\bt[eé]l"));
 static DEVICE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?i)device|finger|imei|udid|idf[av]|android|handset|hardware|visitor|ger(ä|ae)t|appareil|empreinte|dispositivo|huella|apparaat",
@@ -34,14 +40,19 @@ static DEVICE_NAME: LazyLock<Regex> = LazyLock::new(|| {
 /// The end of a name such as `device_model`, whose column describes an identifier and is not one.
 static ATTRIBUTE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)(modell?|type?|name|version|build|agent|os|date|opened|seen|_at|balance)$",
+        r"(?ix)(modell?|type?|name|version|build|agent|os|browser|screen|resolution|locale|score
+            |date|datum|dob|time(stamp|zone)?|period|opened|closed|seen|_at|(\b|_)ts
+            |balance|saldo|amount|currency|country|status|bic|(\b|_)(case|ref)|referen[cz]e?)$",
     )
 });
 
 /// A party that nobody reports.
 static UNREPORTED_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)^(victim|analyst|investigator|reviewer|assignee|(reported|created|updated|closed).?by|assigned.?to)",
+        r"(?ix)^(victim(.?s)?|assigned.?to|case.?owner|sachbearbeiter(in)?
+            |((fraud|case).?)?(analyst|investigator|reviewer|assignee|reporter|handler)
+            |(last.?)?(reported|created|updated|modified|closed|confirmed|reviewed|approved).?by)
+            (.?(iban|account|sort.?code|routing|card|phone|mobile|e.?mail|device|ip|address|number|no|id))*$",
     )
 });
 /// What a statement calls its own account.
@@ -73,6 +84,16 @@ impl ColumnSamples {
 
     /// Checks the columns that `--column` does not name.
     pub fn check_choices(&self, options: &ReadOptions) -> Result<(), String> {
+        let is_report_id =
+            |name: &String| resolve_column(name, &options.columns) == Some(Field::ReportId);
+        self.check_columns(options)
+            .map_err(|cause| match self.0.keys().any(is_report_id) {
+                true => cause,
+                false => format!("{cause}; {REMAPPING_ADVICE}"),
+            })
+    }
+
+    fn check_columns(&self, options: &ReadOptions) -> Result<(), String> {
         let mappings = &options.columns;
         let list_columns = || {
             (self.0.iter())
@@ -97,30 +118,45 @@ impl ColumnSamples {
                 && values
                     .iter()
                     .any(|value| value.contains('/') && value.contains(' '));
+            let has_several_values = values.iter().any(|value| *value != values[0]);
+            // A statement repeats its own account in every row.
+            let may_be_holder = is_account(field) && values.len() > 1 && !has_several_values;
+            check_mapped_accounts(name, field, may_be_holder, mappings)?;
             let is_candidate = |other_name: &str, text: &str| {
                 may_be_value_of(field, other_name, text, country)
                     || (has_descriptions || has_user_agents) && is_long_device_id(text)
+                    || may_be_holder
+                        && !ATTRIBUTE_NAME.is_match(other_name)
+                        && !is_key_name(other_name)
+                        && (contains_iban(text) || may_be_account_number(text))
             };
-            let has_several_values = values.iter().any(|value| *value != values[0]);
-            let candidates = list_columns().filter(|(other_name, other_field, values)| {
-                let matches = values.iter().filter(|text| is_candidate(other_name, text));
+            let candidates = list_columns().filter(|(other_name, other_field, other_values)| {
+                let matches = (other_values.iter()).filter(|text| is_candidate(other_name, text));
                 // One value alone does not show that: many victims can pay one mule.
                 let is_holder = has_several_values
                     && HOLDER_NAME.is_match(other_name)
-                    && values.iter().all(|value| *value == values[0]);
+                    && other_values.iter().all(|value| *value == other_values[0]);
                 other_field.is_none()
                     && !is_holder
                     && !UNREPORTED_NAME.is_match(other_name)
-                    && 3 * matches.count() > values.len()
+                    && (3 * matches.count() > other_values.len()
+                        || is_account(field) && has_counterparty_accounts(other_name, other_values))
+                    && !has_same_identifiers(field, values, other_values, country)
             });
             let names = Vec::from_iter(candidates.map(|(name, ..)| format!("{name:?}")));
             if let Some(first) = names.first() {
                 return Err(format!(
-                    "several columns may have the {field} to report: {name:?}, {}; pass --column {field}=NAME for each one to report, such as --column {field}={first}",
+                    "several columns may have the {field} to report: {name:?}, {}; pass --column {field}=NAME for each one to report, such as --column {field}={first}, or --column ignore=NAME",
                     names.join(", ")
                 ));
             }
-            if has_descriptions {
+            // Beside `device_id`, `device` is usually a model or a channel.
+            let describes_other_column = is_device
+                && options.device_pattern.is_none()
+                && is_same_name(name, "device")
+                && !values.iter().all(|value| is_long_device_id(value))
+                && list_columns().any(|(other_name, ..)| is_same_name(other_name, "device_id"));
+            if has_descriptions || describes_other_column {
                 return Err(format!(
                     "the column {name:?} has words or model names, which many devices share; pass --column ignore={name:?}, or --device-pattern if they are IDs"
                 ));
@@ -128,6 +164,80 @@ impl ColumnSamples {
         }
         Ok(())
     }
+}
+
+fn is_account(field: Field) -> bool {
+    use IdentifierType::{Iban, UkAccount, UsAccount};
+    matches!(
+        field,
+        Field::Identifier(Iban | UkAccount | UsAccount) | Field::AccountNumber
+    )
+}
+
+/// `--column iban=Payee` replaces the column `IBAN`, but not the holder's `Account Number`.
+fn check_mapped_accounts(
+    name: &str,
+    field: Field,
+    may_be_holder: bool,
+    mappings: &[ColumnMapping],
+) -> Result<(), String> {
+    let counterparty = mappings.iter().find(|mapping| {
+        is_account(field)
+            && mapping.field.is_some_and(is_account)
+            && (may_be_holder || COUNTERPARTY_NAME.is_match(&mapping.column))
+    });
+    counterparty.map_or(Ok(()), |ColumnMapping { column, .. }| {
+        Err(format!(
+            "beside {column:?}, the column {name:?} may have the holder's account; pass --column ignore={name:?}, or --column {field}={name:?} to report it too"
+        ))
+    })
+}
+
+/// Recognizes a column of accounts in which most values are missing, masked or merchants' names.
+fn has_counterparty_accounts(name: &str, values: &[String]) -> bool {
+    let is_counterparty = COUNTERPARTY_NAME.is_match(name);
+    is_counterparty && ACCOUNT_NAME.is_match(name) && !ATTRIBUTE_NAME.is_match(name)
+        || (values.iter()).any(|text| is_iban(text) || is_counterparty && contains_iban(text))
+}
+
+fn is_iban(text: &str) -> bool {
+    normalize(IdentifierType::Iban, text, None).is_ok()
+}
+
+fn contains_iban(text: &str) -> bool {
+    text.split(|c: char| !c.is_alphanumeric()).any(is_iban)
+}
+
+/// Recognizes national formats, such as `19-2000145399/0800` and `1234.56.78903`.
+fn may_be_account_number(text: &str) -> bool {
+    static NUMBER: LazyLock<Regex> =
+        LazyLock::new(|| compile_pattern(r"^'?([0-9][-/. ]?){5,}[0-9]{3}$"));
+    NUMBER.is_match(text) && !DATE.is_match(text)
+}
+
+fn is_key_name(name: &str) -> bool {
+    let name = name.to_lowercase();
+    name.ends_with("id") && !name.ends_with("paid")
+}
+
+/// Returns whether `other_values` only respell `values`, so that the choice changes nothing.
+fn has_same_identifiers(
+    field: Field,
+    values: &[String],
+    other_values: &[String],
+    country: Option<&str>,
+) -> bool {
+    let Field::Identifier(identifier_type) = field else {
+        return false;
+    };
+    let is_same = |(text, other): (&String, &String)| {
+        normalize(identifier_type, text, country).is_ok_and(|identifier| {
+            // An IBAN contains the national account number.
+            identifier_type == IdentifierType::Iban && identifier.value().contains(other)
+                || normalize(identifier_type, other, country) == Ok(identifier)
+        })
+    };
+    values.len() == other_values.len() && values.iter().zip(other_values).all(is_same)
 }
 
 /// Returns whether most of `values` are like `Firefox` or `SM-G991B`.
@@ -155,13 +265,15 @@ fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) 
     let has_separator = digit_count < text.len();
     match field {
         Field::Identifier(Iban | UkAccount | UsAccount) | Field::AccountNumber => {
-            let is_internal_key = name.to_lowercase().ends_with("id");
             is_valid(Iban)
-                || is_number && has_separator && (is_valid(UkAccount) || is_valid(UsAccount))
                 || is_number
-                    && has_name(&ACCOUNT_NAME)
+                    && has_separator
+                    && !ATTRIBUTE_NAME.is_match(name)
+                    && (is_valid(UkAccount) || is_valid(UsAccount))
+                || (is_number || may_be_account_number(text))
+                    && (has_name(&ACCOUNT_NAME) || has_name(&COUNTERPARTY_NAME))
                     && !has_name(&PHONE_NAME)
-                    && !is_internal_key
+                    && !is_key_name(name)
         }
         Field::SortCode | Field::RoutingNumber => digit_count > 0 && has_name(&BANK_CODE_NAME),
         // An IMEI has 15 digits and a Luhn checksum too.
@@ -177,7 +289,9 @@ fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) 
         }
         Field::Identifier(Device) => has_name(&DEVICE_NAME) && is_long_device_id(text),
         Field::Identifier(identifier_type) => {
-            is_valid(identifier_type) && !name.to_lowercase().ends_with("version")
+            let is_version = identifier_type == IdentifierType::Ip && ATTRIBUTE_NAME.is_match(name);
+            let is_element = |element| normalize(identifier_type, element, country).is_ok();
+            !is_version && (is_valid(identifier_type) || text.split([',', ';']).all(is_element))
         }
         _ => false,
     }
@@ -188,5 +302,7 @@ fn is_long_device_id(text: &str) -> bool {
     text.len() >= MIN_BYTES
         && !text.contains([' ', '@'])
         && !is_text(text)
+        && !is_device_description(text)
+        && text.parse::<IpAddr>().is_err()
         && normalize(IdentifierType::Device, text, None).is_ok()
 }

@@ -2,12 +2,14 @@
 
 use std::sync::LazyLock;
 
+use nilhaven_identifier::{IdentifierType, normalize};
 use regex::Regex;
 
 use super::{
     DecimalSeparator, Field,
     csv_layout::CsvLayout,
     csv_records::Record,
+    device_descriptions::is_device_description,
     device_format::{compile_pattern, is_text},
 };
 
@@ -19,7 +21,7 @@ static TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| {
 
 /// Why the cells of a record cannot be trusted to be what their columns say.
 pub(super) enum Defect {
-    /// The record may be a comment or a total.
+    /// The record may be a comment or a total, or has a remark in place of a device.
     Annotation(String),
     /// The record has only text, and may be a header, a total or a footer.
     Text(String),
@@ -54,7 +56,12 @@ impl CsvLayout {
         if may_be_rest_of_cell && record.list_filled_cells().any(is_moved_id) {
             damage.or(Some(Defect::Damage("the row has text as its device, and an ID in a later column; check for an unquoted delimiter, or pass --device-pattern if the device is right".to_owned())))
         } else if self.has_checked_cell(record) || self.count_merged_rows(record) > 0 {
-            damage
+            // The check of the cell rejects the other words, and `--skip-invalid` can drop them.
+            let is_unlisted_word = self.device_format.has_generated_ids
+                && !device.contains(char::is_numeric)
+                && !is_device_description(device)
+                && normalize(IdentifierType::Device, device, None).is_ok();
+            damage.or_else(|| is_unlisted_word.then(|| Defect::Annotation("the row has text as its device, and other rows have IDs; clear the cell, or pass --device-pattern if the device is right".to_owned())))
         } else {
             Some(Defect::Text("the row has only words or a short number as its device, and may be a header, total or footer; delete it, or pass --device-pattern if it is data".to_owned()))
         }
@@ -87,6 +94,8 @@ impl CsvLayout {
             self.options.device_pattern.is_none()
                 && !self.device_format.is_id(device)
                 && !is_marked_as_data(index, device)
+                // A total has a label.
+                && !(self.header.len() == 1 && self.device_format.is_similar_number(device))
         })
     }
 

@@ -73,10 +73,6 @@ impl DerivedIds {
     pub fn adjust_report(&self, parsed: &mut ParsedReport) {
         parsed.is_former_id_shared = (parsed.former_report_id.as_ref())
             .is_some_and(|former_id| self.shared_ids.contains(&compute_hash(former_id)));
-        // The lookups for releases 0.3.0 and 0.4.0 compare with the spelling ID.
-        if parsed.former_report_id.is_some() || !parsed.misread_report_ids.is_empty() {
-            return;
-        }
         let content_id = derive_report_id(
             &parsed.report,
             parsed.report.iter_all_identifiers().cloned().collect(),

@@ -13,10 +13,24 @@ use regex::Regex;
 const MIN_RANDOM_ID_BYTES: usize = 6;
 /// Shorter numbers are usually counts.
 const MIN_NUMBER_DIGITS: usize = 4;
+/// The length of an IMEI.
+const MIN_GENERATED_ID_BYTES: usize = 15;
 
 /// Letters, with joining punctuation and a version: `Gerät`, `O'Neil`, `fingerprint_v2`.
 static WORD: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"^\pL([\pL\pM]|[-_./'’]\pL)*([0-9]{1,2}|256|512)?$"));
+/// An ID that consists of a word and a number: `ATM 4711`, `Laptop01`.
+static NUMBERED_DEVICE: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?i)^((device|terminal|atm|pos|kiosk|till|gerät|appareil|dispositivo) #?[0-9]+|[a-z]+[0-9]{2})$",
+    )
+});
+/// The punctuation of serialized data, its escapes, and a key before a value.
+static SERIALIZATION: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r#"[\[\]{}<>"«»„「」【】]|^\w'.+'$|&quot;|^%(22|[57]B)|^\w+ ?\([\w-]{8,}\)$|^(?i:(device.?)?id)(=|: )|^(Some|Just) "#,
+    )
+});
 /// A count or a sum.
 static QUANTITY: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(r"^(0|[1-9][0-9]{0,6}|[0-9]{1,3}([.,'’][0-9]{3}){1,2})([.,][0-9]{1,2})?$")
@@ -51,6 +65,10 @@ pub(super) struct DeviceFormat {
     series: HashSet<String>,
     /// The results of [`get_layout`] for the IDs. A random ID can lack digits.
     id_layouts: HashSet<String>,
+    /// The number of digits of the first device, if it is a number.
+    first_digit_count: Option<usize>,
+    /// Whether most devices have the length of a generated ID, so that a word is not a device's name.
+    pub has_generated_ids: bool,
 }
 
 impl DeviceFormat {
@@ -61,17 +79,36 @@ impl DeviceFormat {
             .peek()
             .filter(|device| device.parse::<u64>().is_ok());
         let first_series = first_number.and_then(|device| find_series(device));
+        let first_digit_count = first_number.map(|device| device.len());
         let devices = HashSet::<&str>::from_iter(devices);
         let mut counts = HashMap::<String, usize>::new();
         for series in devices.iter().filter_map(|device| find_series(device)) {
             *counts.entry(series).or_default() += 1;
         }
         counts.retain(|_, count| *count >= devices.len().min(2));
-        let ids = devices.iter().filter(|device| !is_text(device));
+        // Different words rarely have one length, unless they are short or few.
+        let length = devices.iter().next().map_or(0, |device| device.len());
+        let has_fixed_length = (devices.len() >= 3 && length >= 8
+            || devices.len() == 2 && length >= 12)
+            && (devices.iter()).all(|device| {
+                device.len() == length && device.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            });
+        let ids = devices
+            .iter()
+            .filter(|device| has_fixed_length || !is_text(device));
+        let generated_ids = ids.clone().filter(|id| id.len() >= MIN_GENERATED_ID_BYTES);
         Self {
+            first_digit_count,
+            has_generated_ids: 2 * generated_ids.count() > devices.len(),
             series: counts.into_keys().chain(first_series).collect(),
             id_layouts: ids.map(|id| get_layout(id)).collect(),
         }
+    }
+
+    /// Returns whether `device` is a number with at most one digit fewer than the first device.
+    pub fn is_similar_number(&self, device: &str) -> bool {
+        device.parse::<u64>().is_ok()
+            && (self.first_digit_count).is_some_and(|count| device.len() + 1 >= count)
     }
 
     pub fn is_id(&self, device: &str) -> bool {
@@ -103,9 +140,18 @@ fn find_series(device: &str) -> Option<String> {
 /// Returns whether `cell` has only words, quantities and dates.
 pub(super) fn is_text(cell: &str) -> bool {
     split_terms(cell).all(|term| is_word(term) || QUANTITY.is_match(term) || DATE.is_match(term))
+        && !NUMBERED_DEVICE.is_match(cell)
         // An IMEI or a MAC address loses its spaces.
         && !(cell.trim().contains(' ')
             && normalize(IdentifierType::Device, cell, None).is_ok_and(|id| !id.value().contains(' ')))
+}
+
+/// Returns whether `text` is a valid device that has an ID inside other syntax, as `{"id":"d-17","os":"ios"}` does.
+pub(super) fn is_serialized_value(text: &str) -> bool {
+    SERIALIZATION.is_match(text)
+        && !text.starts_with("Mozilla/")
+        && normalize(IdentifierType::Device, text, None)
+            .is_ok_and(|id| SERIALIZATION.is_match(id.value()))
 }
 
 /// Returns whether `cell` has only words, like the name of a column.
@@ -122,7 +168,7 @@ fn is_word(term: &str) -> bool {
 }
 
 /// Recognizes `FVFXCDJHJCLF`, `aKoeRuiTaZ` and `deadbeef`.
-fn has_random_letters(term: &str) -> bool {
+pub(super) fn has_random_letters(term: &str) -> bool {
     let bytes = term.as_bytes();
     let is_consonant = |byte: &u8| byte.is_ascii_alphabetic() && !b"aeiouyAEIOUY".contains(byte);
     let is_case_change =

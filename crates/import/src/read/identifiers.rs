@@ -11,6 +11,7 @@ use super::{
     Field, ReadOptions,
     convert::{Cell, REBUILD_ADVICE, RowValues},
     device_descriptions::is_device_description,
+    device_format::is_serialized_value,
 };
 
 /// The number of significant digits that a spreadsheet keeps.
@@ -136,6 +137,7 @@ impl RowValues {
         match &options.device_pattern {
             Some(pattern) if !pattern.0.is_match(&cell.text) => Err("the value does not match --device-pattern".to_owned()),
             None if !self.has_export_header && is_device_description(&cell.text) => Err("the value names a build, model or browser, which many devices share; pass --device-pattern if it is an ID".to_owned()),
+            None if !self.has_export_header && is_serialized_value(&cell.text) => Err("the value has brackets, quotes or a key around an ID; remove them, or pass --device-pattern if queries have them too".to_owned()),
             _ => cell.check_not_rounded(),
         }
     }

@@ -5,16 +5,21 @@ use std::sync::LazyLock;
 use nilhaven_identifier::{is_floating_point_number, is_missing_value};
 use regex::Regex;
 
-use super::{convert::Cell, device_format::compile_pattern};
+use super::{
+    convert::Cell,
+    device_format::{compile_pattern, has_random_letters},
+};
 
 /// What payment formats and people write for "no reference", in lower case and without separators.
 static NO_REFERENCE: LazyLock<Regex> = LazyLock::new(|| {
-    let negation = "no[nt]?|none|without|missing|unknown|keine?|ohne|nicht|sans|aucune?|pasde|sin|sem|não|nao|senza|nessuna?|geen|niet|zonder|ingen|brak|bez|нет|без";
-    let subject = r"e?r[eé]f(er[eê]n\pL*|érence)?|rif(erimento)?|kenmerk|(case|report|endtoend)?id|case|n[uú]m(ber|mer|[eé]r[ou])?|номера|angaben?|data|value";
-    let state = "provided|available|assigned|given|known|supplied|stated|used|angegeben|vorhanden|fournie?|renseignée?|disponible|disponibile|informado|aplica|opgegeven|beschikbaar";
-    let word = "pending|tb[acd]|todo|unassigned|unreferenced|default|dummy|placeholder|x{3,}|keine?|ohne|unbekannt|entfällt|inconnue?|aucune?|n[eé]ant|ningun[oa]|desconocid[oa]|nenhuma?|nessun[oa]|sconosciuto|onbekend|geen|nvt|brak|saknas|нет";
+    let negation = "no[nt]?|none|without|missing|unknown|keine?|ohne|nicht|sans|aucune?|pasde|sin|sem|não|nao|senza|nessuna?|geen|niet|zonder|ingen|brak|bez|ej|ikke|ei|nie|не|нет|без";
+    let subject = r"e?r[eé]f(er[eê]n\pL*|érence)?|rif(erimento)?|kenmerk|(case|report|endtoend)?id|case|n[uú]m(ber|mer|[eé]r[ou])?|номера|angaben?|data|value|ticket|aktenzeichen|objet|viitettä|danych|данных|[km]ref|roc";
+    let state = "provided|available|assigned|given|known|supplied|stated|used|angegeben|vorhanden|fournie?|renseignée?|disponible|disponibile|informado|aplica|opgegeven|beschikbaar\
+        |avail|found|verfügbar|communiquée?|définie?|consta|asignar|indica[dt]o|presente|fornito|vantoepassing|angivet|oppgitt|podano|указан";
+    let word = "pending|tb[acd]|todo|unassigned|unreferenced|default|dummy|placeholder|x{3,}|keine?|ohne|unbekannt|entfällt|inconnue?|aucune?|n[eé]ant|ningun[oa]|desconocid[oa]|nenhuma?|nessun[oa]|sconosciuto|onbekend|geen|nvt|brak|saknas|нет\
+        |unkn?|void|redacted|tobeconfirmed|tofollow|objectobject|[ekm]ref|norefno|leer|vide|okänd|ukendt|ukjent|tuntematon|neuvedeno|nincs|yok|bilinmiyor|отсутствует|なし|不明|无|無|없음|غيرمتوفر";
     compile_pattern(&format!(
-        "^(({subject})?({negation})({subject}|{state})+|({subject})({negation})|{word})$"
+        "^((({subject})?({negation})({subject}|{state})+)+|({subject})({negation})|{word})$"
     ))
 });
 
@@ -25,14 +30,15 @@ pub(super) fn is_marker(text: &str) -> bool {
         return true;
     }
     if text.contains(char::is_numeric) {
-        return false;
+        return matches!(text, "-1" | "00000000-0000-0000-0000-000000000000");
     }
     let text = text.to_lowercase();
     let letters = text.replace(|c: char| !c.is_alphabetic(), "");
     letters.is_empty()
         || NO_REFERENCE.is_match(&letters)
         || [
-            "k.a.", "k. a.", "n.v.", "n/d", "n/r", "s/n", "s/r", "s/ref", "б/н",
+            "k.a.", "k. a.", "n.v.", "n.n.", "o.a.", "n/c", "s/o", "n/d", "n/r", "s/n", "s/r",
+            "s/ref", "б/н",
         ]
         .contains(&&*text)
 }
@@ -41,8 +47,10 @@ pub(super) fn is_marker(text: &str) -> bool {
 pub(super) fn may_be_marker(text: &str) -> bool {
     let is_word_character = |c: char| c.is_alphabetic() || " ./".contains(c);
     text.bytes().all(|byte| byte == b'0')
-        || text.len() >= 3
-            && (text.chars().all(is_word_character) || text.bytes().all(|byte| byte == b'9'))
+        // Sequential IDs reach shorter runs.
+        || text.len() >= 5 && text.bytes().all(|byte| byte == b'9')
+        || ["NC", "ND", "NR"].contains(&text)
+        || text.len() >= 3 && text.chars().all(is_word_character) && !has_random_letters(text)
 }
 
 /// A damaged ID would make the report count again when the undamaged file is imported.

@@ -153,7 +153,8 @@ fn a_wrapped_or_shared_device_is_rejected() {
 
 #[test]
 fn a_marker_of_a_missing_reference_is_no_report_id() {
-    let markers = "NONREF|NOREF|/NONREF|No reference|EREF+NOTPROVIDED|NOT ASSIGNED|TBD|keine Referenz|k.A.|Sans référence|SIN REFERENCIA|n.v.t.|б/н|???|XXXX";
+    let markers = "NONREF|NOREF|/NONREF|No reference|EREF+NOTPROVIDED|NOT ASSIGNED|TBD|keine Referenz|k.A.|Sans référence|SIN REFERENCIA|n.v.t.|б/н|???|XXXX\
+        |KREF+NONREF|NONREF//NONREF|/ROC/NOTPROVIDED|non communiqué|brak danych|不明|-1|00000000-0000-0000-0000-000000000000";
     for marker in markers.split('|') {
         assert_lines(
             &format!("report_id,email\n{marker},a@example.org\n"),
@@ -163,10 +164,17 @@ fn a_marker_of_a_missing_reference_is_no_report_id() {
         );
     }
     let format_rows = |id| format!("report_id,email\n{id},a@example.org\n{id},b@example.org\n");
-    for marker in ["EI VIITETTÄ", "YOK", "0", "000000", "99999"] {
+    for marker in [
+        "EI VIITETTÄ",
+        "YOK",
+        "DIM CYFEIRNOD",
+        "0",
+        "000000",
+        "99999",
+    ] {
         assert_lines(&format_rows(marker), &[], &[2, 3], &[]);
     }
-    for report_id in ["case-a", "NONREF-17", "1"] {
+    for report_id in ["case-a", "NONREF-17", "1", "999", "kXqPzRtw"] {
         assert_lines(
             &format_rows(report_id),
             &["a@example.org", "b@example.org"],
@@ -232,5 +240,109 @@ fn a_title_gets_no_row_from_below_the_header() {
         &["device-alpha"],
         &[],
         &[1],
+    );
+}
+
+#[test]
+fn a_statement_needs_a_choice_whatever_form_its_counterparties_have() {
+    for (name, value) in [
+        ("Motpart", "5839-8257466"),
+        ("Vastatili", "123456-785"),
+        ("Til", "1234.56.78903"),
+        ("To", "12345678"),
+        ("Omschrijving", &format!("/TRTP/SEPA/IBAN/{PAYEE}/BIC/X")),
+    ] {
+        let row = format!("{PAYER};{value}\n");
+        assert_refusal(&format!("IBAN;{name}\n{row}{row}"), &[], "several columns");
+    }
+    for content in [
+        format!("IBAN,Counterparty IBAN\n{PAYER},NL91****4300\n"),
+        format!("IBAN,Counterparty IBAN\n{PAYER},\n"),
+        format!("IBAN,Empfänger\n{PAYER},Bo Lind {PAYEE}\n"),
+        format!("IBAN,Victim paid to\n{PAYER},{PAYEE}\n"),
+        format!("IBAN,Account paid\n{PAYER},0417164300\n"),
+        format!("IBAN,To\n{PAYER},{PAYEE}\n{PAYER},Grocer\n{PAYER},Baker\n"),
+        "ip,forwarded\n198.51.100.1,\"203.0.113.5, 198.51.100.1\"\n".to_owned(),
+    ] {
+        assert_refusal(&content, &[], "several columns");
+    }
+}
+
+#[test]
+fn a_mapped_payee_leaves_no_holder_of_another_account_type() {
+    let content = format!("Sort Code,Account Number,Payee IBAN\n12-34-56,98765432,{PAYEE}\n");
+    let columns = [
+        "iban=Payee IBAN",
+        "ignore=Account Number",
+        "ignore=Sort Code",
+    ];
+    assert_refusal(&content, &columns[..1], "the holder's account");
+    assert_eq!(read_values(&content, create_options(&columns)), [PAYEE]);
+}
+
+#[test]
+fn a_respelling_a_staff_address_or_an_attribute_needs_no_choice() {
+    for content in [
+        &*format!("iban,formatted\n{PAYEE},NL91 ABNA 0417 1643 00\n"),
+        &format!("iban,BLZ,Kontonummer\n{PAYER},37040044,0532013000\n"),
+        &format!("iban,payee_reference,case\n{PAYEE},20240105,202401-000123\n"),
+        "email,normalized\nA@Example.org,a@example.org\n",
+        "email,confirmed_by,Case Owner\na@example.org,ann@bank.example,bo@bank.example\n",
+        "device_id,device_ip,device_screen,handset\nd-17,198.51.100.7,1080x2400,SM-G991B\n",
+        "ip,browser\n198.51.100.7,120.0.0.0\n",
+    ] {
+        let values = read_values(content, create_options(&[]));
+        assert_eq!(values.len(), 1, "{content}");
+    }
+}
+
+#[test]
+fn ordinary_device_ids_need_no_pattern() {
+    for devices in [
+        ["Device 1", "Device 2"],
+        ["ATM 4711", "POS 123456"],
+        ["TXKAB12", "Laptop01"],
+        ["999", "1000"],
+        ["1234567", "234567"],
+        ["xvuqoeirutyalskd", "pqowieurytlaksjd"],
+    ] {
+        let content = format!("device\n{}\n", devices.join("\n"));
+        assert_lines(&content, &devices, &[], &[]);
+    }
+}
+
+#[test]
+fn unlisted_text_beside_fingerprints_is_no_device() {
+    for device in [
+        "Ordinateur",
+        r#"{"id":"fp_81aa20c4","os":"ios"}"#,
+        "{fp_81aa20c4,NULL}",
+        "<![CDATA[fp_81aa20c4]]>",
+        "«fp_81aa20c4»",
+        "fp_81aa20c4}",
+        "device_id=fp_81aa20c4",
+    ] {
+        let content =
+            format!("report_id;device\nc1;{FINGERPRINT}\nc2;{device}\nc3;356938035643809\n");
+        assert_lines(&content, &[FINGERPRINT, "356938035643809"], &[3], &[]);
+    }
+    let content = format!("device,device_id\nTA-1234,{FINGERPRINT}\n");
+    assert_refusal(&content, &[], "--column ignore=\"device\"");
+}
+
+#[test]
+fn a_java_form_address_does_not_change_the_id_of_a_row_with_an_alias() {
+    let content = "email,ip\nh@me.com,198.51.100.11\nh@me.com,/198.51.100.11\n";
+    let reader = open_reader(content, create_options(&[])).unwrap();
+    let report_ids = Vec::from_iter(reader.map(|result| result.unwrap().unwrap().report.report_id));
+    assert_eq!(report_ids[0], report_ids[1]);
+}
+
+#[test]
+fn a_choice_that_changes_derived_ids_says_so() {
+    assert_refusal(
+        "device,ip\nFirefox,198.51.100.1\n",
+        &[],
+        "other columns give new reports",
     );
 }
