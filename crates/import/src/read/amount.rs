@@ -29,6 +29,8 @@ pub(super) fn parse_amount(
     separator: Option<DecimalSeparator>,
 ) -> Result<u64, AmountError> {
     let currency = Currency::from_code(currency_code);
+    // Hebrew and Arabic number formats have a direction mark before the sign.
+    let text = text.trim_matches(['\u{200e}', '\u{200f}', '\u{61c}']);
     let unsigned = strip_plus_sign(text);
     let text = unsigned.unwrap_or(text);
     let (text, exponent) = if is_in_minor_units {

@@ -40,7 +40,7 @@ static DEVICE_NAME: LazyLock<Regex> = LazyLock::new(|| {
 /// The end of a name such as `device_model`, whose column describes an identifier and is not one.
 static ATTRIBUTE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?ix)(modell?|type?|name|version|build|agent|os|browser|screen|resolution|locale|score
+        r"(?ix)(modell?|type?|name|version|build|agent|(\b|_|device)os|browser|screen|resolution|locale|score
             |date|datum|dob|time(stamp|zone)?|period|opened|closed|seen|_at|(\b|_)ts
             |balance|saldo|amount|currency|country|status|bic|(\b|_)(case|ref)|referen[cz]e?)$",
     )
@@ -285,7 +285,9 @@ fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) 
         Field::Identifier(Phone) => {
             is_number
                 && (has_name(&PHONE_NAME)
-                    || (has_separator || text.starts_with('0')) && is_valid(Phone))
+                    || (has_separator || text.starts_with('0'))
+                        && !ATTRIBUTE_NAME.is_match(name)
+                        && is_valid(Phone))
         }
         Field::Identifier(Device) => has_name(&DEVICE_NAME) && is_long_device_id(text),
         Field::Identifier(identifier_type) => {

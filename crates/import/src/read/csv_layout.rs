@@ -147,7 +147,34 @@ impl CsvLayout {
         }
         let devices = rows.iter().flat_map(|row| self.list_devices(row));
         self.device_format = DeviceFormat::infer(devices.map(|(_, text)| text));
+        self.check_no_holder_column(&rows)?;
         self.check_no_row_numbers(&rows)
+    }
+
+    /// Rejects a statement that names both parties' columns `IBAN`: only one of them varies in `rows`.
+    fn check_no_holder_column(&self, rows: &[&Record]) -> Result<(), String> {
+        let field = Some(Field::Identifier(IdentifierType::Iban));
+        let is_mapped = self
+            .options
+            .columns
+            .iter()
+            .any(|mapping| mapping.field == field);
+        let list_values = |index: usize| {
+            rows.iter()
+                .map(move |row| row.get_text(index))
+                .filter(|text| !is_missing_value(text))
+        };
+        let (constant, varying): (Vec<_>, Vec<_>) = (0..self.fields.len())
+            .filter(|&index| self.fields[index] == field && list_values(index).nth(1).is_some())
+            .partition(|&index| list_values(index).min() == list_values(index).max());
+        match constant.first() {
+            Some(index) if !is_mapped && !varying.is_empty() => Err(format!(
+                "column {} has one IBAN in all rows, which may be the holder's; rename it to `Own account`, or pass --column iban={:?} to report it too",
+                index + 1,
+                self.header[*index]
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Rejects a file whose first column has identifiers, but starts with a rising number in all `rows`.

@@ -13,6 +13,8 @@ use regex::Regex;
 const MIN_RANDOM_ID_BYTES: usize = 6;
 /// Shorter numbers are usually counts.
 const MIN_NUMBER_DIGITS: usize = 4;
+/// The number of IDs of one length that shows their alphabet.
+const MIN_ALPHABET_IDS: usize = 16;
 /// The length of an IMEI.
 const MIN_GENERATED_ID_BYTES: usize = 15;
 
@@ -65,6 +67,8 @@ pub(super) struct DeviceFormat {
     series: HashSet<String>,
     /// The results of [`get_layout`] for the IDs. A random ID can lack digits.
     id_layouts: HashSet<String>,
+    /// For each length, the number of IDs that have it, and their characters.
+    id_alphabets: HashMap<usize, (usize, HashSet<char>)>,
     /// The number of digits of the first device, if it is a number.
     first_digit_count: Option<usize>,
     /// Whether most devices have the length of a generated ID, so that a word is not a device's name.
@@ -97,7 +101,17 @@ impl DeviceFormat {
             .iter()
             .filter(|device| has_fixed_length || !is_text(device));
         let generated_ids = ids.clone().filter(|id| id.len() >= MIN_GENERATED_ID_BYTES);
+        let mut id_alphabets = HashMap::<_, (usize, HashSet<char>)>::new();
+        for id in ids
+            .clone()
+            .filter(|id| id.len() >= MIN_RANDOM_ID_BYTES && !id.contains(' '))
+        {
+            let (id_count, alphabet) = id_alphabets.entry(id.len()).or_default();
+            *id_count += 1;
+            alphabet.extend(id.chars());
+        }
         Self {
+            id_alphabets,
             first_digit_count,
             has_generated_ids: 2 * generated_ids.count() > devices.len(),
             series: counts.into_keys().chain(first_series).collect(),
@@ -105,14 +119,21 @@ impl DeviceFormat {
         }
     }
 
-    /// Returns whether `device` is a number with at most one digit fewer than the first device.
+    /// Returns whether `device` and the first device are numbers, and `device` is too long for a row count.
     pub fn is_similar_number(&self, device: &str) -> bool {
         device.parse::<u64>().is_ok()
-            && (self.first_digit_count).is_some_and(|count| device.len() + 1 >= count)
+            && (self.first_digit_count)
+                .is_some_and(|count| device.len() >= (count - 1).min(MIN_NUMBER_DIGITS))
     }
 
     pub fn is_id(&self, device: &str) -> bool {
         !is_text(device)
+            || self
+                .id_alphabets
+                .get(&device.len())
+                .is_some_and(|(id_count, alphabet)| {
+                    *id_count >= MIN_ALPHABET_IDS && device.chars().all(|c| alphabet.contains(&c))
+                })
             || find_series(device).is_some_and(|series| self.series.contains(&series))
             || device.len() >= MIN_RANDOM_ID_BYTES
                 && self.id_layouts.contains(&get_layout(device))

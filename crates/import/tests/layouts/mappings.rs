@@ -346,3 +346,49 @@ fn a_choice_that_changes_derived_ids_says_so() {
         "other columns give new reports",
     );
 }
+
+#[test]
+fn a_holders_column_with_the_same_name_is_not_reported() {
+    const OTHER: &str = "BE68539007547034";
+    let rows = format!("{PAYER},{PAYEE}\n{PAYER},{OTHER}\n");
+    assert_refusal(&format!("IBAN,IBAN\n{rows}"), &[], "column 1 has one IBAN");
+    assert_lines(
+        &format!("Own account,IBAN\n{rows}"),
+        &[PAYEE, OTHER],
+        &[],
+        &[],
+    );
+}
+
+#[test]
+fn a_random_id_may_look_like_a_word() {
+    let rows = String::from_iter(('a'..='z').map(|letter| format!("Ann,K7{letter}x9Qe2\n")));
+    let content = format!("analyst,device\n{rows}Ann,Kxaebode\nAnn,K7ax9Qe3\n");
+    assert_eq!(read_values(&content, create_options(&[])).len(), 28);
+}
+
+#[test]
+fn a_direction_mark_may_precede_an_amounts_sign() {
+    assert_lines(
+        "device,amount,currency\nd-1,\u{200e}+182.40,ILS\n",
+        &["d-1"],
+        &[],
+        &[],
+    );
+}
+
+#[test]
+#[should_panic(expected = "the former ID is not looked up")]
+fn known_issue_a_file_without_ids_counts_again_under_other_columns() {
+    let read_report = |column| {
+        let content = "device,ip\nHandy,198.51.100.1\n";
+        let mut reader = open_reader(content, create_options(&[column])).unwrap();
+        reader.next().unwrap().unwrap().unwrap()
+    };
+    let former_id = read_report("device=device").report.report_id;
+    let spelling_ids = read_report("ignore=device").spelling_ids;
+    assert!(
+        spelling_ids.contains(&former_id),
+        "the former ID is not looked up"
+    );
+}
