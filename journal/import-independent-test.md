@@ -20,8 +20,9 @@ of 16 others. Of 168 generated files, 5 still need an option: four with a single
 **Still accepted.** Models that look like serial numbers (`TA-1234`); a user agent, which is a valid device; a single `0`, `NR` or `ditto` as an ID; a payer's `IBAN` beside a payee's phone, a second `IBAN`, or a constant `Account`;
 and an ignored account beside `type` and `value` or `identifiers`.
 
-**Still refused,** although 0.5.0 read them: a few devices that are all words (`deviceA`), a word as the ID of several rows, and a second address under `owner`.
-The layout tests that now expect a stop have words as devices, or an amount that may be split, and were left so.
+**Still refused,** although 0.5.0 read them: a bare list of devices that are all words (`deviceA`), a word as the ID of several rows, and a second address under `owner`.
+After the counts above, an end-to-end test failed on the device `first`. Without a competing column, words now stop an import only if they are listed or recur, which restored two layout tests.
+The others that expect a stop or a rejection have a row of only words, or an amount that may be split, and were left so.
 
 **Upgrades.** Clusters of 0.4.0 and 0.5.0, with one node for each member, imported six files with aliases, UDIDs, dropped cells and Java-form addresses at two members, which retracted opposite halves. After the upgrade,
 no import with the same columns added a report: with an admin or `submit` token, with `--rebuild`, or after restoring an old or a new backup at another member. The sums of 16 respelled devices equaled their live reports.

@@ -1,6 +1,10 @@
 //! Stops an import if an identifier column has only its name to recommend it over another column.
 
-use std::{collections::BTreeMap, net::IpAddr, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    sync::LazyLock,
+};
 
 use nilhaven_identifier::{IdentifierType, is_missing_value, normalize};
 use regex::Regex;
@@ -156,7 +160,7 @@ impl ColumnSamples {
                 && is_same_name(name, "device")
                 && !values.iter().all(|value| is_long_device_id(value))
                 && list_columns().any(|(other_name, ..)| is_same_name(other_name, "device_id"));
-            if has_descriptions || describes_other_column {
+            if has_descriptions && has_shared_words(values) || describes_other_column {
                 return Err(format!(
                     "the column {name:?} has words or model names, which many devices share; pass --column ignore={name:?}, or --device-pattern if they are IDs"
                 ));
@@ -238,6 +242,13 @@ fn has_same_identifiers(
         })
     };
     values.len() == other_values.len() && values.iter().zip(other_values).all(is_same)
+}
+
+/// Tells kinds of devices, which are known or recur, from the names of single devices.
+fn has_shared_words(values: &[String]) -> bool {
+    let distinct_count = BTreeSet::from_iter(values).len();
+    values.len() >= 2 * distinct_count.max(2)
+        || values.iter().any(|value| is_device_description(value))
 }
 
 /// Returns whether most of `values` are like `Firefox` or `SM-G991B`.

@@ -95,7 +95,7 @@ impl CsvLayout {
                 && !self.device_format.is_id(device)
                 && !is_marked_as_data(index, device)
                 // A total has a label.
-                && !(self.header.len() == 1 && self.device_format.is_similar_number(device))
+                && (self.header.len() > 1 || !self.device_format.is_similar_number(device))
         })
     }
 

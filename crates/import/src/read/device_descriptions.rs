@@ -33,6 +33,7 @@ const DESCRIPTION_PATTERN: &str = r"(?x-u)^(?:
            (?: \ ?\( \w{1,7} (?:\ generation|\ [0-9]{1,2})? \) )? )
     | (?i: (?:iphone1[0-9]|pixel[6-9]a?) (?:pro|plus|mini|max|xl)+ ) | iPhone1[0-9] | Pixel[2-9]a?
     # A kind of device or channel.
+    | (?iu: atm|pos|other|vivaldi|(?:yandex|uc)\ browser|generic\ smartphone|handy|rechner|mobil|mobiel|ordinateur|portable|tablette|m[oó]vil|ordenador|celular|cellulare|computador|t[eé]l[eé](?:phone|fon[oe]?)|телефон|手机|电脑 )
     | (?i: (?:(?:mobile|desktop|tablet|laptop|smartphone|phone|computer|pc|web|browser|app|native|online|banking|android|ios|iphone|ipad|windows|mac|chrome|safari|firefox)[\ _-]?){1,3} )
 )$";
 

@@ -162,7 +162,7 @@ fn a_misplaced_cell_is_rejected_even_if_the_number_of_cells_fits() {
     let short_rows = "report_id,name,device,notes\na,Ann,d-1\nb,Lind, Bo,d-2\nc, Cy, d-3\n";
     assert_lines(short_rows, &["d-1", "d-3"], &[3], &[]);
     assert_lines("device\nd-1;;\n7\td-2\nd-3\n", &["d-3"], &[2, 3], &[]);
-    assert_refusal("device,d-1\ndevice,d-2\n", &[], "has words");
+    assert_lines("device,d-1\ndevice,d-2\n", &[], &[2], &[]);
     assert_refusal("\"device_id;;\"\n\"d-1;;\"\n", &[], "no header");
 }
 
@@ -441,10 +441,11 @@ fn a_second_header_without_a_known_name_is_not_a_report() {
 #[test]
 fn a_name_with_an_unquoted_delimiter_is_not_a_device() {
     let header = "analyst,device,note\n";
-    assert_refusal(
+    assert_lines(
         &format!("{header}Lind,Bo7,d-1\nBerg,Al,d-2\n"),
         &[],
-        "has words",
+        &[2, 3],
+        &[],
     );
     for (rows, values, rejected_lines) in [
         (
