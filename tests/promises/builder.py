@@ -1,6 +1,7 @@
 """Builds histories by hand: eight members in pairs, k = 4, and five aggregators."""
 
 import json
+from dataclasses import replace
 
 from promise_check.check_queries import VERDICTS, classify_sums
 from promise_check.checker import check_history
@@ -36,6 +37,19 @@ class Builder:
         status = STATUSES.get(outcome, 200)
         document = {"outcome": outcome}
         self.add_exchange(operation, member, report_id, identifiers, time_s, status, document)
+
+    def add_change(self, operation, time_s, outcome, suspects=("subject",), **attributes):
+        """Adds a write of member 2's report. `attributes` are its victims, level and revision."""
+        status = STATUSES.get(outcome, 200)
+        if operation == "stage" or outcome == "pending":
+            status = 202
+        document = {"outcome": outcome}
+        if operation == "commit":
+            document = {"committed": outcome == "committed"}
+        exchange = self.add_exchange(
+            operation, 2, "report", list(suspects), time_s, status, document
+        )
+        self.history.exchanges[-1] = replace(exchange, **attributes)
 
     def add_query(self, time_s, status, document, key=None, subject="subject"):
         key = key or f"query-{time_s}"
@@ -76,6 +90,8 @@ class Builder:
             "complete": len(counted) == len(ALL_MEMBERS),
             "identifiers": results,
         }
+        if covered:
+            document["may_include_expired"] = True
         exchange = self.add_query(time_s, 200, document | edits, key, subject)
         live = [member for member in counted if member not in covered]
         self.add_decision(exchange.key, answered or live, covered)

@@ -27,6 +27,8 @@ def test_history_fixture_opens(tmp_path, version, covered, is_pause):
     history = load_history(tmp_path / "history.jsonl.gz")
     assert history.setup.member_count == 4
     assert history.exchanges[0].get_outcome() == "created"
+    assert history.exchanges[0].level == (2 if version == 4 else None)
+    assert history.exports[0].get_content("report") == history.exchanges[0].get_content()
     assert history.decisions[0].covered == covered
     assert history.decisions[0].is_copy == (version == 4)
     assert history.downtimes[0].is_pause == is_pause

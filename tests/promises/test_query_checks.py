@@ -126,7 +126,7 @@ def test_refusals_with_enough_members_are_bounded(builder, verdict_count, expect
     assert builder.list_broken_rules() == expected
 
 
-@pytest.mark.parametrize(("received_s", "expected"), [(25, set()), (21, {"late"})])
+@pytest.mark.parametrize(("received_s", "expected"), [(22, set()), (21, {"late"})])
 def test_paused_node_may_time_out_but_not_close_connection(builder, received_s, expected):
     builder.add_query(20, NO_RESPONSE, {}).received_s = received_s
     builder.history.downtimes = [Downtime("node", 19, 27, is_pause=True)]
@@ -325,3 +325,31 @@ def test_differencing_combines_several_sums_and_the_own_level():
     assert find_isolated_members(4, 0, sets[:2]) == []
     assert sorted(find_isolated_members(4, 0, sets)) == [1, 2, 3]
     assert find_isolated_members(4, 0, [frozenset([0, 1])]) == [1]
+
+
+@pytest.mark.parametrize(("covered", "value"), [([2], None), ([], True), ([], False)])
+def test_may_include_expired_must_match_coverage(builder, covered, value):
+    builder.add_verdict(20, 0, covered=covered, may_include_expired=value)
+    assert builder.list_broken_rules() == {"wrong_may_include_expired"}
+
+
+def test_honest_members_must_not_appear_to_tamper(builder):
+    exchange = builder.add_verdict(20, 0)
+    exchange.body = exchange.body.replace('"flagged_by": 0', '"flagged_by": 0, "tampered": true')
+    assert builder.list_broken_rules() == {"false_tampering"}
+
+
+@pytest.mark.parametrize(
+    ("counted", "plain_request_s", "expected"),
+    [
+        (range(8), 21, set()),
+        ([0, 1, 4, 5, 6, 7], 19, set()),
+        ([0, 1, 4, 5, 6, 7], 21, {"required_complete_ignored"}),
+    ],
+)
+def test_only_plain_request_may_decide_incomplete_verdict(
+    builder, counted, plain_request_s, expected
+):
+    builder.add_query(plain_request_s, 200, REFUSAL | {"final": False}, key="id")
+    builder.add_verdict(20, 0, counted, key="id").requires_complete = True
+    assert builder.list_broken_rules() == expected

@@ -41,7 +41,6 @@ def parse_options() -> argparse.Namespace:
         )
         command.add_argument("--audit-concurrency", type=int, default=8)
     local.add_argument("--binary", required=True, help="the nilhaven executable")
-    local.add_argument("--previous-binary", help="an earlier release, which half of the nodes run")
     local.add_argument("--scenarios", nargs="+", choices=SCENARIO_NAMES, default=SCENARIO_NAMES)
     local.add_argument("cluster_options", nargs="*", help="options of `cluster up`, after --")
     record.add_argument("--duration-s", type=float, required=True)

@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 from .client import read_clock
 from .cluster import Node
-from .history import Decision, Exchange, Export, get_timestamp_s
+from .history import Decision, Exchange, Export, get_timestamp_s, parse_content
 from .recorder import Recorder
 from .report_model import VISIBILITY_S
 from .workload import Workload
@@ -86,7 +86,9 @@ async def export_reports(recorder: Recorder, member: int, node: Node) -> None:
             if not report["report_id"].startswith(prefix):
                 continue
             if report["state"] == "live":
-                export.live[report["report_id"]] = [item["value"] for item in report["identifiers"]]
+                identifiers, victims, level, revision = parse_content(report)
+                export.live[report["report_id"]] = sorted(identifiers)
+                export.attributes[report["report_id"]] = sorted(victims), level, revision
             else:
                 recorder.record_failure("API", f"{node.name} exports {report}")
         after = page["next_after"]

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Any
 
-from .client import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S, REQUEST_TIMEOUT_S
+from .client import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S
 from .cluster import MAX_LEVEL
 from .findings import Findings
 from .history import (
@@ -16,6 +16,7 @@ from .history import (
     Setup,
     get_timestamp_s,
 )
+from .recorder import QUERY_TIMEOUT_S
 
 DEADLINE_S = 0.2
 # From here on, a client stall can delay the reading of a timely response.
@@ -31,6 +32,11 @@ MAX_REFUSED_FRACTION = 0.05
 VERDICTS = ("clear", "suspicious", "known_fraud")
 UNAVAILABLE = {(NO_RESPONSE, "no_response"), (NOT_CONNECTED, "not_connected")}
 WRITE_ERRORS = UNAVAILABLE | {(503, "not_saved"), (503, "not_ready"), (429, "quota_exceeded")}
+AMENDMENT_RESPONSES = (
+    WRITE_ERRORS
+    | {(200, "amended"), (200, "duplicate")}
+    | {(404, "report_not_found"), (409, "conflict")}
+)
 DOCUMENTED_RESPONSES = {
     "query": UNAVAILABLE
     | {(200, "verdict"), (200, "too_few_responders"), (200, "quorum_unreachable")}
@@ -40,6 +46,12 @@ DOCUMENTED_RESPONSES = {
     "save": WRITE_ERRORS
     | {(201, "created"), (200, "created"), (200, "duplicate"), (200, "retracted")}
     | {(409, "conflict"), (200, "conflict")},
+    "stage": WRITE_ERRORS
+    | {(202, "created"), (202, "duplicate"), (202, "retracted"), (202, "conflict")}
+    | {(503, "staging_paused")},
+    "commit": WRITE_ERRORS | {(200, "committed"), (202, "pending"), (409, "staged_batches_lost")},
+    "amend": AMENDMENT_RESPONSES,
+    "set_level": AMENDMENT_RESPONSES,
     "retract": WRITE_ERRORS | {(200, "retracted"), (404, "report_not_found")},
     "read": UNAVAILABLE
     | {(200, "live"), (404, "report_not_found"), (404, "report_retracted"), (503, "not_ready")},
@@ -86,7 +98,12 @@ def find_broken_rule(setup: Setup, exchange: Exchange) -> str | None:
         return "wrong_completeness"
     if not document["final"] or len(results) != len(exchange.identifiers):
         return "malformed_verdict"
+    has_covered_member = document["responders"] < members_counted
+    if document.get("may_include_expired") != (True if has_covered_member else None):
+        return "wrong_may_include_expired"
     for result in results:
+        if "tampered" in result:
+            return "false_tampering"
         score_sum, flagged_by = result["score_sum"], result["flagged_by"]
         if not flagged_by <= score_sum <= MAX_LEVEL * flagged_by:
             return "malformed_verdict"
@@ -111,7 +128,7 @@ def check_latencies(history: History, findings: Findings) -> None:
         pauses = history.list_downtimes(exchange.node, sent_s, received_s)
         paused_s = sum(min(item.end_s, received_s) - max(item.start_s, sent_s) for item in pauses)
         # A pause explains a timeout, but not a closed connection.
-        is_closed = is_lost and latency_s < REQUEST_TIMEOUT_S - DEADLINE_S
+        is_closed = is_lost and latency_s < QUERY_TIMEOUT_S - DEADLINE_S
         if not pauses or is_closed:
             has_client_stall = not is_lost and any(
                 stall.start_s < received_s and sent_s + EARLIEST_STALL_EFFECT_S < stall.end_s
@@ -230,6 +247,11 @@ def collect_answers(history: History, findings: Findings) -> list[Answer]:
             if (exchange.body, exchange.identifiers) != (first.body, first.identifiers):
                 findings.add_violation("P2", "answer_changed", exchange.sent_s, [first, exchange])
         start_s = min(item.sent_s for item in group if item.identifiers == first.identifiers)
+        earlier_requests = [item for item in group if item.sent_s < first.received_s]
+        if all(item.requires_complete for item in earlier_requests):
+            findings.counts["answers_requiring_completeness"] += 1
+            if first.parse_body().get("complete") is False:
+                findings.add_violation("API", "required_complete_ignored", start_s, first)
         answers.append(
             Answer(first.member, first.identifiers, first.parse_body(), start_s, first.received_s)
         )

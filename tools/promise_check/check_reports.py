@@ -4,8 +4,8 @@ import sys
 from math import inf
 
 from .findings import Findings
-from .history import Exchange, Export, History
-from .report_model import SAVED_OUTCOMES, Content, Report
+from .history import Content, Exchange, Export, History, parse_content
+from .report_model import AMENDING_OPERATIONS, SAVED_OUTCOMES, Report
 
 # Later than every event, and earlier than those that never happened.
 END_OF_RUN_S = sys.float_info.max
@@ -25,16 +25,41 @@ def is_state_allowed(
     return start_s < min([report.retracted_s, *report.saved_s.values()])
 
 
+def find_broken_amendment_rule(report: Report, exchange: Exchange) -> str | None:
+    outcome, content = exchange.get_outcome(), exchange.get_content()
+    if outcome in SAVED_OUTCOMES and report.retracted_s < exchange.sent_s:
+        return "retraction_lost"
+    if outcome in SAVED_OUTCOMES and report.get_replaced_s(content) < exchange.sent_s:
+        return "stale_revision_accepted"
+    if outcome == "amended" and report.saved_s[content] < exchange.sent_s:
+        return "amendment_lost"
+    if outcome == "report_not_found" and report.first_saved_s < exchange.sent_s:
+        return "report_lost"
+    rivals_sent_s = [
+        sent_s
+        for other, sent_s in report.sent_s.items()
+        if other != content and other.revision >= content.revision
+    ]
+    has_cause = min([report.retraction_sent_s, *rivals_sent_s]) <= exchange.received_s
+    return "false_report_conflict" if outcome == "conflict" and not has_cause else None
+
+
 def find_broken_rule(report: Report, exchange: Exchange) -> str | None:
-    outcome, content = exchange.get_outcome(), tuple(exchange.identifiers)
-    if exchange.operation == "save":
+    if exchange.operation in AMENDING_OPERATIONS:
+        return find_broken_amendment_rule(report, exchange)
+    outcome, content = exchange.get_outcome(), exchange.get_content()
+    if exchange.operation in ("save", "stage"):
         if outcome in (*SAVED_OUTCOMES, "conflict") and report.retracted_s < exchange.sent_s:
             return "retraction_lost"
-        if outcome == "created" and report.saved_s[content] < exchange.sent_s:
+        if outcome == "created" and report.first_saved_s < exchange.sent_s:
             return "report_lost"
         if outcome == "retracted" and exchange.received_s < report.retraction_sent_s:
             return "false_retraction"
-        others_sent_s = [sent_s for other, sent_s in report.sent_s.items() if other != content]
+        others_sent_s = [
+            sent_s
+            for other, sent_s in report.sent_s.items()
+            if other != content and other.revision == 1
+        ]
         if outcome == "conflict" and (
             content in report.saved_s or exchange.received_s < min(others_sent_s, default=inf)
         ):
@@ -43,8 +68,7 @@ def find_broken_rule(report: Report, exchange: Exchange) -> str | None:
         if outcome == "report_not_found" and report.saved_s:
             return "report_lost"
     elif outcome in ("live", "report_retracted", "report_not_found"):
-        items = exchange.parse_body().get("identifiers")
-        found = tuple(item["value"] for item in items) if items else None
+        found = parse_content(exchange.parse_body()) if outcome == "live" else None
         is_retracted = outcome == "report_retracted"
         if not is_state_allowed(report, found, is_retracted, exchange.sent_s, exchange.received_s):
             return "wrong_read"
@@ -58,19 +82,32 @@ def check_export(export: Export, reports: list[Report], findings: Findings) -> N
         findings.add_violation("P4", "unknown_report", inf, f"{report_id} at {export.node}")
     for report_id, report in own_reports.items():
         findings.counts["exported_states"] += 1
-        content = tuple(export.live[report_id]) if report_id in export.live else None
+        content = export.get_content(report_id)
         is_retracted = report_id in retracted
         if not is_state_allowed(report, content, is_retracted, END_OF_RUN_S, END_OF_RUN_S):
             evidence = f"{export.node} has {content=} {is_retracted=} after {report.exchanges}"
             findings.add_violation("P4", "wrong_export", report.exchanges[0].sent_s, evidence)
 
 
+def has_repeated_revision(report: Report) -> bool:
+    """Whether one revision was applied twice, or acknowledged with two contents."""
+    applied = [
+        exchange.revision
+        for exchange in report.exchanges
+        if exchange.operation != "stage" and exchange.get_outcome() in ("created", "amended")
+    ]
+    acknowledged = [content.revision for content in report.saved_s]
+    return any(len(set(revisions)) < len(revisions) for revisions in (applied, acknowledged))
+
+
 def check_reports(history: History, reports: list[Report], findings: Findings) -> None:
     for report in reports:
         findings.counts["acknowledged_reports"] += bool(report.saved_s)
         findings.counts["acknowledged_retractions"] += report.retracted_s < inf
-        created_count = sum(exchange.get_outcome() == "created" for exchange in report.exchanges)
-        if created_count > 1 or len(report.saved_s) > 1:
+        findings.counts["acknowledged_amendments"] += sum(
+            content.revision > 1 for content in report.saved_s
+        )
+        if has_repeated_revision(report):
             start_s = report.exchanges[0].sent_s
             findings.add_violation("P4", "saved_twice", start_s, report.exchanges)
         for exchange in report.exchanges:

@@ -1,50 +1,53 @@
 """Recomputes each verdict's sums from the client's own reports (P4, P6, consistency)."""
 
-from collections import Counter
-
 from .check_queries import Answer
 from .check_sets import apply_cohort_rule, check_differencing, find_chosen_decisions
 from .cluster import MAX_LEVEL
 from .findings import Findings
 from .history import Decision, History, Setup
 from .probes import decode_counted_members, list_probes
-from .report_model import Content, Report
+from .report_model import Report
 
 
 class SumChecker:
     def __init__(self, setup: Setup, reports: list[Report], findings: Findings) -> None:
         self._probes = set(list_probes(setup))
         self._findings = findings
-        self._reports: dict[str, list[tuple[Report, Content]]] = {}
+        self._reports: dict[str, dict[int, list[Report]]] = {}
         for report in reports:
-            for content in report.sent_s:
-                for identifier in content:
-                    self._reports.setdefault(identifier, []).append((report, content))
+            for identifier in {item for content in report.sent_s for item in content.identifiers}:
+                by_member = self._reports.setdefault(identifier, {})
+                by_member.setdefault(report.member, []).append(report)
 
     def check_answer(self, answer: Answer, counted: frozenset[int], covered: list[int]) -> None:
         """`covered` only labels the counts and the evidence: covered members get no exception."""
         results = answer.document["identifiers"]
         for identifier, result in zip(answer.identifiers, results, strict=False):
-            required: Counter[int] = Counter()
-            allowed: Counter[int] = Counter()
-            is_covered = False
-            for report, content in self._reports.get(identifier, []):
-                if report.member in counted:
-                    interval_s = answer.start_s, answer.end_s
-                    allowed[report.member] += report.may_be_live(content, *interval_s)
-                    required[report.member] += report.must_be_live(content, *interval_s)
-                    is_covered |= report.member in covered and identifier not in self._probes
-            low, high = compute_sums(required), compute_sums(allowed)
+            allowed = {(0, 0)}
+            is_covered = is_amended = False
+            for member, reports in self._reports.get(identifier, {}).items():
+                if member in counted:
+                    allowed = {
+                        (score_sum + level, flagged_by + bool(level))
+                        for level in compute_levels(identifier, reports, answer)
+                        for score_sum, flagged_by in allowed
+                    }
+                    is_covered |= member in covered and identifier not in self._probes
+                    is_amended |= any(len(report.saved_s) > 1 for report in reports)
+            low, high = min(allowed), max(allowed)
             actual = result["score_sum"], result["flagged_by"]
             self._findings.counts["sums_checked"] += 1
             self._findings.counts["sums_with_one_allowed_value"] += low == high
             self._findings.counts["sums_of_covered_subjects"] += is_covered
+            self._findings.counts["sums_of_amended_subjects"] += is_amended
+            if actual in allowed:
+                continue
             if actual[0] < low[0] or actual[1] < low[1]:
                 rule = "report_missing"
             elif actual[0] > high[0] or actual[1] > high[1]:
                 rule = "sum_too_high"
             else:
-                continue
+                rule = "level_never_written"
             evidence = (
                 f"{identifier} has (score_sum, flagged_by) {actual}, expected {low} to {high}, in "
                 f"{answer.document['query_id']} with counted={sorted(counted)} {covered=}"
@@ -52,9 +55,23 @@ class SumChecker:
             self._findings.add_violation("P4", rule, answer.start_s, evidence)
 
 
-def compute_sums(report_counts: Counter[int]) -> tuple[int, int]:
-    levels = [min(count, MAX_LEVEL) for count in report_counts.values()]
-    return sum(levels), sum(map(bool, levels))
+def compute_levels(identifier: str, reports: list[Report], answer: Answer) -> set[int]:
+    """Returns the levels that one member's `reports` may give `identifier` in `answer`."""
+    # Pairs of the number of reports without an own level, and the highest own level.
+    summaries = {(0, 0)}
+    for report in reports:
+        contributions = {
+            (int(state.level is None), state.level or 0)
+            if state and identifier in state.identifiers
+            else (0, 0)
+            for state in report.list_visible_states(answer.start_s, answer.end_s)
+        }
+        summaries = {
+            (report_count + increment, max(highest_level, level))
+            for report_count, highest_level in summaries
+            for increment, level in contributions
+        }
+    return {max(min(report_count, MAX_LEVEL), level) for report_count, level in summaries}
 
 
 def check_counted_members(

@@ -7,7 +7,7 @@ import gzip
 import json
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 FORMAT_VERSION = 4
 NO_RESPONSE = 0
@@ -39,11 +39,31 @@ class Setup:
         return sum(len(cohort) for cohort in self.cohorts)
 
 
+class Content(NamedTuple):
+    """One revision of a report. `identifiers` are its suspects, and `level` is its own level."""
+
+    identifiers: frozenset[str]
+    victims: frozenset[str] = frozenset()
+    level: int | None = None
+    revision: int = 1
+
+
+def parse_content(record: dict[str, Any]) -> Content:
+    """Parses the `record` of a read or an export."""
+    items = record["identifiers"]
+    return Content(
+        frozenset(item["value"] for item in items if item.get("role") != "victim"),
+        frozenset(item["value"] for item in items if item.get("role") == "victim"),
+        record.get("level"),
+        record.get("revision", 1),
+    )
+
+
 @dataclass
 class Exchange:
     """One request to one node, with its response."""
 
-    operation: str  # query, save, retract or read
+    operation: str  # query, save, stage, commit, amend, set_level, retract or read
     member: int
     node: str
     key: str  # the query ID, payment ID or report ID
@@ -52,6 +72,16 @@ class Exchange:
     received_s: float
     status: int  # an HTTP status, NO_RESPONSE or NOT_CONNECTED
     body: str
+    victims: list[str] = field(default_factory=list)
+    level: int | None = None
+    revision: int = 1
+    requires_complete: bool = False
+
+    def get_content(self) -> Content:
+        """Returns the content that the report has if this write succeeds."""
+        return Content(
+            frozenset(self.identifiers), frozenset(self.victims), self.level, self.revision
+        )
 
     def parse_body(self) -> dict[str, Any]:
         try:
@@ -65,6 +95,8 @@ class Exchange:
         if self.status <= NO_RESPONSE:
             return "no_response" if self.status == NO_RESPONSE else "not_connected"
         document = self.parse_body()
+        if "committed" in document:
+            return "committed" if document["committed"] else "pending"
         names = ("code", "outcome", "state", "cause", "status")
         outcome = next((str(document[name]) for name in names if name in document), "malformed")
         return "conflict" if outcome.endswith("_conflict") else outcome
@@ -81,6 +113,14 @@ class Export:
     node: str
     live: dict[str, list[str]]
     retracted: list[str]
+    # The victims, level and revision of each report in `live`.
+    attributes: dict[str, tuple[list[str], int | None, int]] = field(default_factory=dict)
+
+    def get_content(self, report_id: str) -> Content | None:
+        if report_id not in self.live:
+            return None
+        victims, level, revision = self.attributes.get(report_id, ([], None, 1))
+        return Content(frozenset(self.live[report_id]), frozenset(victims), level, revision)
 
 
 @dataclass

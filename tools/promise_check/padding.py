@@ -6,6 +6,7 @@ import secrets
 
 from .client import Client, read_clock
 from .cluster import Node
+from .history import Content
 from .recorder import encode_report
 
 # A store purges its log at 160 MiB.
@@ -19,11 +20,12 @@ TIMEOUT_S = 300.0
 async def pad_log(client: Client, nodes: list[Node]) -> None:
     """Saves large reports at `nodes`. No query names them, and their IDs sort before a run's."""
     identifiers = [secrets.token_hex(IDENTIFIER_BYTES // 2) for _ in range(IDENTIFIERS_PER_REPORT)]
+    content = Content(frozenset(identifiers))
     remaining_count = PADDING_BYTES // (IDENTIFIER_BYTES * IDENTIFIERS_PER_REPORT)
     deadline_s = read_clock() + TIMEOUT_S
     for node in itertools.cycle(nodes):
         report_ids = [f"padding-{secrets.token_hex(8)}" for _ in range(REPORTS_PER_BATCH)]
-        reports = [encode_report(report_id, identifiers) for report_id in report_ids]
+        reports = [encode_report(report_id, content) for report_id in report_ids]
         document = {"reports": reports, "allowance": "import"}
         response = await client.send_request(node, "POST", "/v1/reports/batch", document)
         if response.status == 200:

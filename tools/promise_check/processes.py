@@ -42,7 +42,7 @@ def copy_directory(source: Path, destination: Path) -> None:
 class Processes:
     def __init__(self, cluster: Cluster, binary: str) -> None:
         self._cluster = cluster
-        self.binaries = dict.fromkeys(cluster.list_nodes(), binary)
+        self._binary = binary
         self.clocks = WallClocks(cluster.directory / "clocks")
         self._children: dict[Node, subprocess.Popen[bytes]] = {}
         self._open_downtimes: dict[Node, Downtime] = {}
@@ -60,7 +60,7 @@ class Processes:
 
     def start_nodes(self, nodes: Sequence[Node]) -> None:
         for node in nodes:
-            command = [self.binaries[node], *node.command[1:]]
+            command = [self._binary, *node.command[1:]]
             environment = self.clocks.create_environment(node.name)
             with self._cluster.get_log_path(node).open("ab") as log:
                 self._children[node] = subprocess.Popen(

@@ -4,12 +4,14 @@ import asyncio
 import json
 import os
 import secrets
+from collections.abc import Iterable
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
 from .client import Client, Response, read_clock
 from .cluster import Cluster, Node
-from .history import PAYMENT_PREFIX, Exchange, Failure, History, Phase, Setup, Stall
+from .history import PAYMENT_PREFIX, Content, Exchange, Failure, History, Phase, Setup, Stall
 
 QUERY_TIMEOUT_S = 2.0
 STALL_TICK_S = 0.002
@@ -17,18 +19,24 @@ STALL_TICK_S = 0.002
 EXPIRES_AT = (datetime.now(UTC) + timedelta(days=2)).isoformat(timespec="seconds")
 
 
-def encode_identifiers(identifiers: list[str]) -> list[dict[str, str]]:
-    return [{"type": "device", "value": value} for value in identifiers]
+def encode_identifiers(identifiers: Iterable[str], **fields: str) -> list[dict[str, str]]:
+    return [{"type": "device", "value": value, **fields} for value in identifiers]
 
 
-def encode_report(report_id: str, identifiers: list[str]) -> dict[str, Any]:
-    return {
+def encode_report(report_id: str, content: Content) -> dict[str, Any]:
+    victims = encode_identifiers(content.victims, role="victim")
+    document: dict[str, Any] = {
         "report_id": report_id,
-        "identifiers": encode_identifiers(identifiers),
+        "identifiers": victims + encode_identifiers(content.identifiers),
         "category": "mule_account",
         "confirmed_at": "2020-01-01T00:00:00Z",
         "expires_at": EXPIRES_AT,
     }
+    if content.level is not None:
+        document["level"] = content.level
+    if content.revision > 1:
+        document["revision"] = content.revision
+    return document
 
 
 async def create_recorder(cluster: Cluster) -> "Recorder":
@@ -63,6 +71,24 @@ class Recorder:
         self.history.exchanges.append(exchange)
         return exchange
 
+    def _record_write(
+        self, operation: str, node: Node, report_id: str, content: Content, response: Response
+    ) -> Exchange:
+        identifiers = sorted(content.identifiers)
+        exchange = self._record_exchange(operation, node, report_id, identifiers, response)
+        exchange.victims = sorted(content.victims)
+        exchange.level, exchange.revision = content.level, content.revision
+        return exchange
+
+    def _record_batch(
+        self, operation: str, node: Node, batch: dict[str, Content], response: Response
+    ) -> None:
+        """Records one exchange for each report, whose body is that report's receipt."""
+        receipts = json.loads(response.body)["results"] if response.status in (200, 202) else None
+        for index, (report_id, content) in enumerate(batch.items()):
+            body = response.body if receipts is None else json.dumps(receipts[index])
+            self._record_write(operation, node, report_id, content, replace(response, body=body))
+
     def record_phase(
         self, name: str, has_wrong_clocks: bool = False, expects_consistency: bool = False
     ) -> None:
@@ -81,37 +107,65 @@ class Recorder:
             if read_clock() > due_s + STALL_TICK_S:
                 self.history.stalls.append(Stall(due_s, read_clock()))
 
-    async def send_query(self, node: Node, key: str, identifiers: list[str]) -> Exchange:
+    async def send_query(
+        self, node: Node, key: str, identifiers: list[str], requires_complete: bool = False
+    ) -> Exchange:
         """`key` is a query ID, or a payment ID of the form payment@TIME@SUFFIX."""
         document: dict[str, Any] = {"identifiers": encode_identifiers(identifiers)}
         if key.startswith(PAYMENT_PREFIX):
             document.update(payment_id=key, created_at=key.split("@")[1])
         else:
             document.update(query_id=key)
+        if requires_complete:
+            document.update(require_complete=True)
         response = await self.client.send_request(
             node, "POST", "/v1/verdicts", document, QUERY_TIMEOUT_S
         )
-        return self._record_exchange("query", node, key, identifiers, response)
+        exchange = self._record_exchange("query", node, key, identifiers, response)
+        exchange.requires_complete = requires_complete
+        return exchange
 
-    async def save_report(self, node: Node, report_id: str, identifiers: list[str]) -> Exchange:
-        document = encode_report(report_id, identifiers)
+    async def save_report(self, node: Node, report_id: str, content: Content) -> Exchange:
+        document = encode_report(report_id, content)
         response = await self.client.send_request(node, "POST", "/v1/reports", document)
-        return self._record_exchange("save", node, report_id, identifiers, response)
+        return self._record_write("save", node, report_id, content, response)
 
-    async def save_batch(self, node: Node, subjects: dict[str, str], **options: str) -> bool:
-        """Saves a report for each ID in `subjects`, and returns whether they were acknowledged.
+    async def amend_report(self, node: Node, report_id: str, content: Content) -> Exchange:
+        document = encode_report(report_id, content)
+        response = await self.client.send_request(node, "PUT", f"/v1/reports/{report_id}", document)
+        return self._record_write("amend", node, report_id, content, response)
 
-        Records one exchange for each report, whose body is that report's receipt.
-        """
-        reports = [encode_report(report_id, [subject]) for report_id, subject in subjects.items()]
-        document = {"reports": reports, **options}
+    async def set_level(self, node: Node, report_id: str, content: Content) -> Exchange:
+        """Sends the level and revision of `content`, whose identifiers must be the saved ones."""
+        document = {"revision": content.revision, "level": content.level}
+        path = f"/v1/report-levels/{report_id}"
+        response = await self.client.send_request(node, "PUT", path, document)
+        return self._record_write("set_level", node, report_id, content, response)
+
+    async def save_batch(self, node: Node, batch: dict[str, Content], **options: str) -> bool:
+        """Returns whether the reports in `batch` were acknowledged."""
+        document = {"reports": [encode_report(*item) for item in batch.items()], **options}
         response = await self.client.send_request(node, "POST", "/v1/reports/batch", document)
-        receipts = json.loads(response.body)["results"] if response.status == 200 else None
-        for index, (report_id, subject) in enumerate(subjects.items()):
-            if receipts is not None:
-                response.body = json.dumps(receipts[index])
-            self._record_exchange("save", node, report_id, [subject], response)
-        return receipts is not None
+        self._record_batch("save", node, batch, response)
+        return response.status == 200
+
+    async def stage_batch(self, node: Node, batch: dict[str, Content]) -> list[Any] | None:
+        """Returns the positions to commit, or None if the request failed."""
+        document = {"reports": [encode_report(*item) for item in batch.items()]}
+        response = await self.client.send_request(node, "POST", "/v1/staged-batches", document)
+        self._record_batch("stage", node, batch, response)
+        return json.loads(response.body)["positions"] if response.status == 202 else None
+
+    async def commit_batch(
+        self, node: Node, batch: dict[str, Content], positions: list[Any]
+    ) -> int:
+        """Records the commit of `positions` for each report in `batch`, and returns its status."""
+        document = {"positions": positions}
+        path = "/v1/staged-batches/commit"
+        response = await self.client.send_request(node, "POST", path, document)
+        for report_id, content in batch.items():
+            self._record_write("commit", node, report_id, content, response)
+        return response.status
 
     async def retract_report(self, node: Node, report_id: str) -> Exchange:
         response = await self.client.send_request(node, "DELETE", f"/v1/reports/{report_id}")

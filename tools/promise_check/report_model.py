@@ -2,12 +2,12 @@
 
 from math import inf
 
-from .history import Exchange, History
+from .history import Content, Exchange, History
 
 VISIBILITY_S = 5.0
-SAVED_OUTCOMES = ("created", "duplicate")
-
-Content = tuple[str, ...]
+SAVED_OUTCOMES = ("created", "duplicate", "amended")
+AMENDING_OPERATIONS = ("amend", "set_level")
+CONTENT_OPERATIONS = ("save", "stage", "commit", *AMENDING_OPERATIONS)
 
 
 class Report:
@@ -22,32 +22,60 @@ class Report:
         self.rejected: set[Content] = set()
         self.retraction_sent_s = inf
         self.retracted_s = inf
+        possible_amendments: set[Content] = set()
+        staged_outcome = ""
         for exchange in exchanges:
-            outcome, content = exchange.get_outcome(), tuple(exchange.identifiers)
-            if exchange.operation == "save":
+            outcome, content = exchange.get_outcome(), exchange.get_content()
+            if exchange.operation in CONTENT_OPERATIONS:
                 self.sent_s[content] = min(self.sent_s.get(content, inf), exchange.sent_s)
-                if outcome in SAVED_OUTCOMES:
+                # A commit acknowledges the receipt that the report got when it was staged.
+                if outcome == "committed":
+                    outcome = staged_outcome
+                if (exchange.operation, exchange.status) == ("stage", 202):
+                    staged_outcome = outcome
+                elif outcome in SAVED_OUTCOMES:
                     self.saved_s[content] = min(self.saved_s.get(content, inf), exchange.received_s)
-                elif outcome == "conflict":
+                if outcome in ("conflict", "report_not_found"):
                     self.rejected.add(content)
+                elif exchange.operation in AMENDING_OPERATIONS:
+                    possible_amendments.add(content)
             elif exchange.operation == "retract":
                 self.retraction_sent_s = min(self.retraction_sent_s, exchange.sent_s)
                 if outcome in ("retracted", "report_not_found"):
                     self.retracted_s = min(self.retracted_s, exchange.received_s)
+        # The retry of an applied amendment gets a conflict once a higher revision is saved.
+        self.rejected -= possible_amendments
+        self.first_saved_s = min(self.saved_s.values(), default=inf)
 
-    def must_be_live(self, content: Content, start_s: float, end_s: float) -> bool:
-        """Whether every read between `start_s` and `end_s` has to see `content`."""
-        is_visible = self.saved_s.get(content, inf) + VISIBILITY_S <= start_s
-        return is_visible and end_s < self.retraction_sent_s
+    def get_replaced_s(self, content: Content) -> float:
+        """Returns when a higher revision than that of `content` was first acknowledged."""
+        return min(
+            (time_s for other, time_s in self.saved_s.items() if other.revision > content.revision),
+            default=inf,
+        )
 
     def may_be_live(
         self, content: Content, start_s: float, end_s: float, visibility_s: float = VISIBILITY_S
     ) -> bool:
         """Whether a read between `start_s` and `end_s`, `visibility_s` stale, may see `content`."""
-        has_lost = content in self.rejected or (self.saved_s and content not in self.saved_s)
+        winners = [other for other in self.saved_s if other.revision == content.revision]
+        has_lost = content in self.rejected or (winners and content not in winners)
         is_sent = self.sent_s.get(content, inf) <= end_s
-        return is_sent and not has_lost and start_s < self.retracted_s + visibility_s
+        removed_s = min(self.retracted_s, self.get_replaced_s(content))
+        return is_sent and not has_lost and start_s < removed_s + visibility_s
+
+    def list_visible_states(self, start_s: float, end_s: float) -> list[Content | None]:
+        """Returns what a verdict between `start_s` and `end_s` may count. None is no report."""
+        states: list[Content | None] = [
+            content for content in self.sent_s if self.may_be_live(content, start_s, end_s)
+        ]
+        is_required = (
+            self.first_saved_s + VISIBILITY_S <= start_s and end_s < self.retraction_sent_s
+        )
+        # Only contradictory receipts, which check_reports finds, leave a required report no state.
+        return states if is_required and states else [*states, None]
 
 
 def list_reports(history: History) -> list[Report]:
-    return [Report(group) for group in history.group_exchanges("save", "retract", "read")]
+    groups = history.group_exchanges(*CONTENT_OPERATIONS, "retract", "read")
+    return [Report(group) for group in groups]

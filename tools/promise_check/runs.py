@@ -3,15 +3,12 @@
 import argparse
 import asyncio
 import gc
-import random
-import signal
 import subprocess
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
-from functools import partial
 
 from .audit import audit_cluster, wait_until_covered
-from .cluster import Cluster, Node, configure_scorers, load_cluster
+from .cluster import Cluster, configure_scorers, load_cluster
 from .history import History
 from .processes import Processes
 from .recorder import Recorder, create_recorder
@@ -53,7 +50,7 @@ async def create_local_cluster(options: argparse.Namespace) -> Cluster:
     """Has `cluster up` create the directory, and stops it so that the nodes can be our children."""
     options.dir.mkdir(parents=True)
     command = [
-        options.previous_binary or options.binary,
+        options.binary,
         "cluster",
         "up",
         f"--dir={options.dir}",
@@ -72,41 +69,22 @@ async def create_local_cluster(options: argparse.Namespace) -> Cluster:
     return cluster
 
 
-async def upgrade_nodes(
-    recorder: Recorder, processes: Processes, nodes: list[Node], binary: str
-) -> None:
-    """Restarts `nodes` one at a time with `binary`, as an operator does."""
-    for node in nodes:
-        await processes.kill_nodes([node], signal.SIGTERM)
-        processes.binaries[node] = binary
-        processes.start_nodes([node])
-        await recorder.client.wait_until_ready([node])
-
-
 async def run_local(options: argparse.Namespace) -> History:
     cluster = await create_local_cluster(options)
-    processes = Processes(cluster, options.previous_binary or options.binary)
+    processes = Processes(cluster, options.binary)
     try:
         processes.start_nodes(cluster.list_nodes())
         recorder = await create_recorder(cluster)
         workload = Workload(recorder, options.seed)
         scenarios = Scenarios(recorder, workload, processes, options.seed)
 
-        phases = [(name, getattr(scenarios, name)) for name in options.scenarios]
-        if options.previous_binary:
-            nodes = cluster.list_nodes()
-            random.Random(options.seed).shuffle(nodes)
-            upgrade = partial(upgrade_nodes, recorder, processes, binary=options.binary)
-            phases.insert(0, ("upgrade_first_half", partial(upgrade, nodes[::2])))
-            phases.append(("upgrade_second_half", partial(upgrade, nodes[1::2])))
-
         async def run_faults() -> None:
-            for name, run_phase in phases:
+            for name in options.scenarios:
                 await asyncio.sleep(3)
                 await wait_until_covered(recorder)
-                is_consistent = name in CONSISTENCY_SCENARIO_NAMES or name.startswith("upgrade_")
+                is_consistent = name in CONSISTENCY_SCENARIO_NAMES
                 recorder.record_phase(name, name in CLOCK_SCENARIO_NAMES, is_consistent)
-                await run_phase()
+                await getattr(scenarios, name)()
                 await recorder.client.wait_until_ready(cluster.list_nodes())
 
         await record_run(recorder, workload, options, run_faults)

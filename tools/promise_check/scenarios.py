@@ -19,6 +19,7 @@ from .workload import Workload
 SNAPSHOT_PATTERN = re.compile(r"^nilhaven_store_snapshots_received_total [1-9]", re.MULTILINE)
 # Long enough that the writes just before a fault must count during it.
 OUTAGE_S = VISIBILITY_S + 3
+COMMIT_TIMEOUT_S = 60
 DIRECTIONS = ("partition_inbound", "partition_outbound")
 # Scenarios that leave every member enough holders, so that no verdict may change.
 CONSISTENCY_SCENARIO_NAMES = (
@@ -437,6 +438,19 @@ class Scenarios:
             await self._restart_nodes(selected, 0)
             await self._recorder.client.wait_until_ready(nodes)
             await asyncio.gather(*imports)
+
+    async def kill_owner_during_staging(self) -> None:
+        """Kills member 1's leader, or all of it, before, during and after a staged commit."""
+        nodes = self._members[1]
+        for count, timeout_s in ((1, 0.5), (len(nodes), 1), (1, 2), (len(nodes), 30)):
+            selected = (await self._shuffle_groups())[2][:count]
+            staging = asyncio.create_task(self._workload.import_reports(1, is_staged=True))
+            await asyncio.wait([staging], timeout=timeout_s)
+            await self._restart_nodes(selected, OUTAGE_S if count > 1 else 0)
+            await self._recorder.client.wait_until_ready(nodes)
+            _, pending = await asyncio.wait([staging], timeout=COMMIT_TIMEOUT_S)
+            if pending:
+                raise TimeoutError(f"staged batches are uncommitted after {COMMIT_TIMEOUT_S} s")
 
     async def purge_with_wrong_clocks(self) -> None:
         """Purges while all clocks are past the reports' expiry, also after a restart."""

@@ -1,4 +1,4 @@
-"""Open-loop traffic of queries and reports, with retries, races, conflicts and retractions.
+"""Open-loop traffic of queries and reports, with retries, races, amendments and retractions.
 
 Each subject identifier belongs to one member and has at most three reports, so a lost or doubled
 report changes its sum.
@@ -9,7 +9,7 @@ import itertools
 import random
 import uuid
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -17,10 +17,10 @@ from typing import Any
 
 from .client import read_clock
 from .cluster import Node
-from .history import NO_RESPONSE, PAYMENT_PREFIX, SKEWED_ID_SUFFIX, Exchange
+from .history import NO_RESPONSE, PAYMENT_PREFIX, SKEWED_ID_SUFFIX, Content, Exchange
 from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
 from .recorder import Recorder
-from .report_model import VISIBILITY_S
+from .report_model import SAVED_OUTCOMES, VISIBILITY_S
 from .scan import ERASED_MARKER, compute_marker
 
 MAX_QUERY_IDENTIFIERS = 8
@@ -28,8 +28,17 @@ RETRY_DELAY_S = 1.0
 RECENT_SUBJECT_COUNT = 300
 IMPORT_BATCH_SIZE = 1000
 QUERIED_SUBJECTS_PER_IMPORT = 25
+LEVELS = (None, 1, 2, 3, 4)
+REPORT_CASE_WEIGHTS = {
+    **dict.fromkeys(["plain", "race", "conflict", "retract", "overtake", "batch", "amend"], 4),
+    "stage": 1,
+}
 
 Operation = Callable[[Node], Awaitable[Exchange]]
+
+
+def create_content(subject: str) -> Content:
+    return Content(frozenset([subject]))
 
 
 class Workload:
@@ -81,33 +90,131 @@ class Workload:
         with suppress(asyncio.TimeoutError):
             await asyncio.wait_for(self._stop_event.wait(), self._random.uniform(0, max_delay_s))
 
-    async def _retry_write(self, member: int, subject: str, operation: Operation) -> bool:
-        """Repeats a write at random nodes, reads it at once, and has `subject` queried when due.
+    def _schedule_queries(self, subjects: Iterable[str]) -> None:
+        """Has `subjects` queried as soon as a write that was just acknowledged must show."""
+        self._changed_subjects += [(read_clock() + VISIBILITY_S, subject) for subject in subjects]
 
-        Returns False if the traffic stopped before the write was acknowledged.
+    async def _retry_write(
+        self, member: int, subjects: list[str], operation: Operation
+    ) -> Exchange | None:
+        """Repeats a write at random nodes, reads it at once, and has `subjects` queried when due.
+
+        Returns None if the traffic stopped before the write had a definite outcome.
         """
         while True:
             exchange = await operation(self.select_node(member))
             if 200 <= exchange.status < 500 and exchange.status != 429:
-                self._changed_subjects.append((exchange.received_s + VISIBILITY_S, subject))
+                self._schedule_queries(subjects)
                 await self._recorder.read_report(self.select_node(member), exchange.key)
-                return True
+                return exchange
             if self._stop_event.is_set():
-                return False
+                return None
             await self._sleep_randomly(2 * RETRY_DELAY_S)
 
     async def _save_report(self, member: int, report_id: str, subject: str) -> None:
-        operation = partial(self._recorder.save_report, report_id=report_id, identifiers=[subject])
-        await self._retry_write(member, subject, operation)
+        content = create_content(subject)
+        operation = partial(self._recorder.save_report, report_id=report_id, content=content)
+        await self._retry_write(member, [subject], operation)
 
     async def _retract_report(self, member: int, report_id: str, subject: str) -> None:
         operation = partial(self._recorder.retract_report, report_id=report_id)
-        if not await self._retry_write(member, subject, operation):
+        if not await self._retry_write(member, [subject], operation):
             self.pending_retractions.append((member, report_id))
+
+    async def _run_amendment_case(self, member: int) -> None:
+        """Changes one report's level, suspects and victims, with races and late retries."""
+        recorder, report_id = self._recorder, self._create_name("r")
+        # `kept` is a suspect of every revision, and `erased` only until the first amendment.
+        kept, moved = self._create_subject(member), self._create_subject(member)
+        erased = self._create_subject(member, ERASED_MARKER)
+        operations: list[Operation] = []
+
+        async def write_content(send: Callable[..., Any], content: Content) -> Exchange | None:
+            operations.append(partial(send, report_id=report_id, content=content))
+            subjects = [kept, self._random.choice([moved, erased])]
+            return await self._retry_write(member, subjects, operations[-1])
+
+        def draw_content(revision: int, suspects: list[str]) -> Content:
+            victims: list[str] = []
+            self._random.choice([suspects, victims, []]).append(moved)
+            level = self._random.choice(LEVELS)
+            return Content(frozenset(suspects), frozenset(victims), level, revision)
+
+        for _ in range(self._random.choice([0, 0, 0, 1, 2])):
+            await self._save_report(member, self._create_name("r"), kept)
+        receipts = [await write_content(recorder.save_report, draw_content(1, [kept, erased]))]
+        while True:
+            saved = [item for item in receipts if item and item.get_outcome() in SAVED_OUTCOMES]
+            if not saved or None in receipts:
+                self.pending_retractions.append((member, report_id))
+                return
+            await self._sleep_randomly(self._random.choice([0, 20]))
+            current = max(saved, key=lambda exchange: exchange.revision).get_content()
+            if erased not in current.identifiers and self._random.random() < 0.6:
+                break
+            increments = self._random.choice([[1], [1], [1, 1], [1, 2]])
+            contents = [draw_content(current.revision + step, [kept]) for step in increments]
+            send = self._random.choice([recorder.amend_report, recorder.set_level])
+            if send == recorder.set_level:
+                contents = [
+                    current._replace(level=item.level, revision=item.revision) for item in contents
+                ]
+            receipts = await asyncio.gather(*(write_content(send, item) for item in contents))
+        if self._random.random() < 0.2:
+            await self._retract_report(member, report_id, kept)
+        # A late retry of the last write would repair its loss, so it is left out.
+        await self._retry_write(member, [kept], self._random.choice(operations[:-1]))
+
+    async def _stage_and_commit(self, member: int, batch: dict[str, Content]) -> None:
+        positions = None
+        while not self._stop_event.is_set():
+            node = self.select_node(member)
+            if positions is None:
+                positions = await self._recorder.stage_batch(node, batch)
+            elif (status := await self._recorder.commit_batch(node, batch, positions)) == 200:
+                report_id, content = self._random.choice(list(batch.items()))
+                self._schedule_queries(content.identifiers)
+                await self._recorder.read_report(self.select_node(member), report_id)
+                return
+            elif status == 409:
+                positions = None
+            await self._sleep_randomly(2 * RETRY_DELAY_S)
+
+    async def _run_staging_case(self, member: int) -> None:
+        """Stages three reports, while the first is saved, amended or retracted."""
+        subject, other_subject = self._create_subject(member), self._create_subject(member)
+        report_id, content = self._create_name("r"), create_content(subject)
+        batch = {
+            report_id: content,
+            self._create_name("r"): content,
+            self._create_name("r"): Content(
+                frozenset([other_subject]), content.identifiers, self._random.choice(LEVELS)
+            ),
+        }
+        amendment = content._replace(level=4, revision=2)
+        operations: list[Operation] = [
+            partial(self._recorder.save_report, report_id=report_id, content=content),
+            partial(self._recorder.amend_report, report_id=report_id, content=amendment),
+            partial(self._recorder.set_level, report_id=report_id, content=amendment),
+            partial(self._recorder.retract_report, report_id=report_id),
+        ]
+        self._spawn_task(self._stage_and_commit(member, batch))
+        await self._sleep_randomly(2 * RETRY_DELAY_S)
+        await self._retry_write(member, [subject], self._random.choice(operations))
 
     async def _run_report_case(self) -> None:
         member = self._random.randrange(self._setup.member_count)
-        case = self._random.choice(["plain", "race", "conflict", "retract", "overtake", "batch"])
+        (case,) = self._random.choices(
+            list(REPORT_CASE_WEIGHTS), list(REPORT_CASE_WEIGHTS.values())
+        )
+        if case == "amend":
+            await self._run_amendment_case(member)
+        elif case == "stage":
+            await self._run_staging_case(member)
+        else:
+            await self._run_save_case(member, case)
+
+    async def _run_save_case(self, member: int, case: str) -> None:
         suffix = ERASED_MARKER if case in ("retract", "overtake") else ""
         subject, report_id = self._create_subject(member, suffix), self._create_name("r")
         save = partial(self._save_report, member, report_id, subject)
@@ -121,8 +228,8 @@ class Workload:
             await asyncio.gather(retract(), save())
         elif case == "batch":
             report_ids = [report_id, self._create_name("r"), self._create_name("r")]
-            subjects = dict.fromkeys(report_ids, subject)
-            await self._recorder.save_batch(self.select_node(member), subjects)
+            batch = dict.fromkeys(report_ids, create_content(subject))
+            await self._recorder.save_batch(self.select_node(member), batch)
         else:
             await save()
         if case == "retract" or (case == "batch" and self._random.random() < 0.5):
@@ -134,14 +241,17 @@ class Workload:
         if self._random.random() < 0.3:
             await save()
 
-    async def import_reports(self, member: int) -> None:
+    async def import_reports(self, member: int, is_staged: bool = False) -> None:
         """Saves three concurrent batches, each with one report on the same new subjects."""
         subjects = [self._create_subject(member) for _ in range(QUERIED_SUBJECTS_PER_IMPORT)]
         subjects += [f"{subjects[0]}-{index}" for index in range(len(subjects), IMPORT_BATCH_SIZE)]
 
         async def save_batch() -> None:
-            batch = {self._create_name("r"): subject for subject in subjects}
-            save = partial(self._recorder.save_batch, subjects=batch, allowance="import")
+            batch = {self._create_name("r"): create_content(subject) for subject in subjects}
+            if is_staged:
+                await self._stage_and_commit(member, batch)
+                return
+            save = partial(self._recorder.save_batch, batch=batch, allowance="import")
             while not await save(self.select_node(member)) and not self._stop_event.is_set():
                 await self._sleep_randomly(2 * RETRY_DELAY_S)
 
@@ -159,9 +269,14 @@ class Workload:
             )
         return self.probes + subjects
 
-    async def _retry_query(self, member: int, key: str, identifiers: list[str]) -> None:
-        for _ in range(3):
-            exchange = await self._recorder.send_query(self.select_node(member), key, identifiers)
+    async def _retry_query(
+        self, member: int, key: str, identifiers: list[str], complete_attempt_count: int = 0
+    ) -> None:
+        """The first `complete_attempt_count` attempts have `require_complete`."""
+        for attempt in range(3):
+            exchange = await self._recorder.send_query(
+                self.select_node(member), key, identifiers, attempt < complete_attempt_count
+            )
             if exchange.is_final() or exchange.status == 409:
                 return
             # A prompt retry meets the accepts that coordinators repeat for a failed gateway.
@@ -186,7 +301,13 @@ class Workload:
         elif case == "conflict":
             variants.append([*self.probes, self._create_name("unreported")])
         self._sent_queries += [(member, key, variant) for variant in variants]
-        await asyncio.gather(*(self._retry_query(member, key, variant) for variant in variants))
+        complete_attempt_count = self._random.choice([0] * 8 + [1, 3])
+        await asyncio.gather(
+            *(
+                self._retry_query(member, key, variant, complete_attempt_count)
+                for variant in variants
+            )
+        )
 
     async def _start_cases(
         self, run_case: Callable[[], Coroutine[Any, Any, None]], rate: float
