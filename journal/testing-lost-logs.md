@@ -14,16 +14,17 @@ The tester, a model, had written none of this code. All runs were on a heavily l
 | A founding, an added committee, a reboot with one empty disk, and then the loss of the new committee's disks | Held: only that loss caused refusals, and no final answer changed. |
 | Every node is killed right after an answer, and the aggregators return on disks from just before it. | A second answer, at the first try. It is the second limit, but the README did not say that a crash forgets positions. |
 | A gateway without its record retries every 10 ms during a recovery on old disks, while the other members' links have 20, 60 or 300 ms more delay. | No second answer in 3,100 retries. A trace that delays only the reports gives one. **Open.** |
-| Two of three aggregators in turn recover from one corrupt record, and then every node reboots. | A false loss, where 0.5.0 serves at once. **Open.** |
+| Two of three aggregators in turn recover from one corrupt record, and then every node reboots. | A false loss, where 0.5.0 serves at once. Fixed. |
 | One aggregator sends a forged restart once (trace). | Earlier IDs stay expired after it has stopped. **Open.** |
 | Two members report a loss of all times (trace). | Other members' queries are refused. **Open.** |
 
 **Late reports.** A gateway without evidence cannot tell a loss from a founding, and cannot wait for members that may be down. In the trace, however, the members that had found the loss answered the batch.
 A coordinator could ask only responders whose ping names its current run. That was not tried.
 
-**Repaired damage.** A recovery copies the missing values, but the corrupt bytes stay until their segment expires. Without a marker, the log is `Altered` again at each start, and has no position.
-By the source, so is a log in which a power cut has kept a later block of an unsynced write and lost an earlier one.
-Reporting the position anyway is unsafe: it does not count copies, or votes before the last watermark. The log's metadata could record which damage a recovery has repaired. That was not tried either.
+**Repaired damage.** A recovery copies the missing values, but the corrupt bytes stay until their segment expires. Without a marker, the log was `Altered` again at each start, and had no position.
+Reporting the position anyway is unsafe: it does not count copies, or votes before the last watermark. Rewriting the segment needs free space.
+The metadata write that ends a recovery now lists each damaged segment with the digest of its valid frames. It is synced after the copies, and further damage changes the digest.
+**Open:** a power cut that keeps a later block of an unsynced write and loses an earlier one leaves damage that no recovery has seen. Frames do not record where a sync ended, so it looks like a corrupt synced record.
 
 **Memory snapshots** were only read. A peer keeps one cookie for each node, so a restart between the snapshot and its resumption overwrites the proof. The README had promised an exit in that case too.
 

@@ -54,7 +54,7 @@ REPRODUCTIONS = [
     expect_failure("isolated_node_accepts_revoked_token"),
     expect_failure("short_outage_stops_other_committees"),
     expect_failure("replaced_aggregator_blocks_retry"),
-    expect_failure("repaired_damage_counts_as_loss"),
+    expect_failure("reordered_write_counts_as_loss"),
     expect_failure("maintenance_advice_reserves_nothing"),
     expect_failure("paused_gateway_answers_late"),
 ]

@@ -145,7 +145,7 @@ impl DiskStore {
             locked_directory,
             options,
             loaded.summary,
-            loaded.metadata_generation,
+            loaded.metadata_files,
         );
         let sync_thread = thread::Builder::new()
             .name("decision-sync".into())

@@ -18,8 +18,8 @@ use crate::format::{
     parse_segment_name,
 };
 use crate::log::{Log, RecordReader, Segment, Summary, get_first_live_bucket};
-use crate::marker::{HEADER_DIGEST, Integrity};
-use crate::metadata::load_metadata;
+use crate::marker::{DamagedSegment, HEADER_DIGEST, Integrity};
+use crate::metadata::{MetadataFiles, load_metadata};
 use crate::segment_file::{is_skipped_error, read_segment_file};
 
 const MAX_LOAD_THREADS: usize = 8;
@@ -29,7 +29,7 @@ pub(crate) struct LoadedLog {
     pub summary: Summary,
     pub integrity: Integrity,
     pub metadata: LogMetadata,
-    pub metadata_generation: u64,
+    pub metadata_files: MetadataFiles,
     /// A log offset beyond every existing segment.
     pub next_offset: u64,
 }
@@ -81,6 +81,7 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
         scan_segment(log, offsets, marked_end_offset, hasher)
     })?;
 
+    let (mut metadata_files, metadata) = load_metadata(log)?;
     let mut summary = Summary::default();
     let mut integrity = Integrity::default();
     let mut next_offset = 0;
@@ -89,6 +90,12 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
     {
         summary.merge(&segment.summary);
         integrity.merge(segment_integrity);
+        if segment_integrity.has_interior_damage {
+            metadata_files.damaged_segments.push(DamagedSegment {
+                base_offset,
+                digest: segment.digest,
+            });
+        }
         next_offset = base_offset + segment.length + 1;
         log.state.lock().segments.insert(base_offset, segment);
         for (number, builder) in builders {
@@ -104,10 +111,9 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
         bucket.digest ^= hash_superseded_votes(log, hasher, number, &bucket)?;
         Ok((number, bucket))
     })?;
-    let (metadata_generation, metadata) = load_metadata(log)?;
     Ok(LoadedLog {
         metadata,
-        metadata_generation,
+        metadata_files,
         buckets: buckets.into_iter().collect(),
         summary,
         integrity,

@@ -33,19 +33,26 @@ pub(crate) const HEADER_DIGEST: u64 = 1;
 pub(crate) fn verify_log(marker: &mut LogMarker, loaded: &LoadedLog) -> io::Result<()> {
     marker.update(|state, synced| {
         let is_altered = match synced.end_offset {
-            0 => loaded.integrity.has_interior_damage,
+            0 => loaded.metadata_files.has_unrepaired_damage(),
             _ => loaded.integrity.marked_digest != synced.digest,
         };
         let marks = loaded.summary.marks;
         let lacks_marks = marks.epoch < synced.marks.epoch || marks.watermark_ms < synced.marks.watermark_ms;
-        let lacks_metadata = loaded.metadata_generation < synced.metadata_generation;
-        (synced.marks, synced.metadata_generation) = (marks, loaded.metadata_generation);
+        let lacks_metadata = loaded.metadata_files.generation < synced.metadata_generation;
+        (synced.marks, synced.metadata_generation) = (marks, loaded.metadata_files.generation);
         if is_altered || lacks_marks || lacks_metadata {
             tracing::warn!("the decision log lacks data that this node had synced; recovery restores it from peers");
             *state = DiskState::Altered;
         }
         (synced.end_offset, synced.digest) = (loaded.next_offset, loaded.integrity.digest);
     })
+}
+
+/// A segment with interior damage. Opened segments get no more frames, so only further damage changes the digest.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DamagedSegment {
+    pub base_offset: u64,
+    pub digest: u64,
 }
 
 /// What a scan of some segments has found.

@@ -1,11 +1,12 @@
 //! The log's metadata, in two files that are overwritten in turn. Integers are little-endian.
 //!
 //! ```text
-//! file = "NHDECMD\0" version:u32 generation:u64 length:u32 postcard(LogMetadata):length crc32:u32 zero-padding
+//! file = "NHDECMD\0" version:u32 generation:u64 length:u32 body:length crc32:u32 zero-padding
+//! body = postcard(LogMetadata) postcard(DamagedSegment)*
 //! ```
 //!
 //! The valid file with the higher generation counts, so a torn write leaves the previous contents. Unlike a
-//! rename, this needs no free space.
+//! rename, this needs no free space. The segments are those whose damage a recovery has repaired.
 
 use std::fs::File;
 use std::io;
@@ -19,6 +20,7 @@ use crate::DecisionError;
 use crate::format::FORMAT_VERSION;
 use crate::load::sync_and_evict;
 use crate::log::Log;
+use crate::marker::DamagedSegment;
 use crate::segment_file::{is_skipped_error, read_segment_file};
 
 const MAGIC: [u8; 8] = *b"NHDECMD\0";
@@ -26,12 +28,50 @@ const FILE_COUNT: u64 = 2;
 /// Files are extended with zeros to a multiple of this, so that their contents can grow on a full disk.
 const PADDING_BYTES: usize = 32 << 10;
 
+/// What the files hold besides the [`LogMetadata`], and what their next write needs.
+#[derive(Default)]
+pub(crate) struct MetadataFiles {
+    /// That of the newest file, or 0 if there is none.
+    pub generation: u64,
+    /// The segments that had interior damage when the log was opened.
+    pub damaged_segments: Vec<DamagedSegment>,
+    loaded_recovery_epoch: u32,
+    repaired_segments: Vec<DamagedSegment>,
+}
+
+impl MetadataFiles {
+    /// Returns whether the log may lack records that no recovery has restored.
+    pub fn has_unrepaired_damage(&self) -> bool {
+        (self.damaged_segments.iter()).any(|segment| !self.repaired_segments.contains(segment))
+    }
+
+    /// Syncs `metadata` as the next generation. All earlier records must be synced.
+    pub fn sync_metadata(
+        &mut self,
+        directory: &Path,
+        metadata: &LogMetadata,
+    ) -> Result<(), DecisionError> {
+        // A recovery has ended since the log was opened, and has copied what the log lacked.
+        if metadata.recovery_epoch > self.loaded_recovery_epoch {
+            self.repaired_segments.clone_from(&self.damaged_segments);
+        }
+        self.generation += 1;
+        let next_path = get_file_path(directory, self.generation + 1);
+        if !next_path.exists() {
+            overwrite_file(directory, &next_path, vec![0])?;
+        }
+        let bytes = encode_file(self.generation, metadata, &self.repaired_segments);
+        overwrite_file(directory, &get_file_path(directory, self.generation), bytes)
+    }
+}
+
 fn get_file_path(directory: &Path, generation: u64) -> PathBuf {
     directory.join(format!("metadata-{}", generation % FILE_COUNT))
 }
 
-fn encode_file(generation: u64, metadata: &LogMetadata) -> Vec<u8> {
-    let body = encode_with_prefix(metadata, 0);
+fn encode_file(generation: u64, metadata: &LogMetadata, repaired: &[DamagedSegment]) -> Vec<u8> {
+    let mut body = encode_with_prefix(metadata, 0);
+    body.extend((repaired.iter()).flat_map(|segment| encode_with_prefix(segment, 0)));
     let mut bytes = MAGIC.to_vec();
     bytes.extend(FORMAT_VERSION.to_le_bytes());
     bytes.extend(generation.to_le_bytes());
@@ -56,9 +96,20 @@ fn decode_file(bytes: &[u8]) -> Option<(u32, u64, &[u8])> {
         .then_some((version, generation, body))
 }
 
-/// Returns the newest metadata of `log` with its generation, which is 0 if there is none.
-pub(crate) fn load_metadata(log: &Log) -> Result<(u64, LogMetadata), DecisionError> {
-    let mut newest = (0, LogMetadata::default());
+fn decode_body(body: &[u8]) -> Option<(LogMetadata, Vec<DamagedSegment>)> {
+    let (metadata, mut rest) = postcard::take_from_bytes(body).ok()?;
+    let mut repaired_segments = Vec::new();
+    while !rest.is_empty() {
+        let segment;
+        (segment, rest) = postcard::take_from_bytes(rest).ok()?;
+        repaired_segments.push(segment);
+    }
+    Some((metadata, repaired_segments))
+}
+
+/// Returns the newest metadata of `log`, or the default if there is none.
+pub(crate) fn load_metadata(log: &Log) -> Result<(MetadataFiles, LogMetadata), DecisionError> {
+    let mut newest = (MetadataFiles::default(), LogMetadata::default());
     for path in (0..FILE_COUNT).map(|index| get_file_path(&log.directory, index)) {
         match sync_and_evict(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
@@ -67,32 +118,22 @@ pub(crate) fn load_metadata(log: &Log) -> Result<(u64, LogMetadata), DecisionErr
         }
         let (bytes, _) = read_segment_file(log, &path).map_err(DecisionError::with_path(&path))?;
         match decode_file(&bytes) {
-            Some((FORMAT_VERSION, generation, body)) if generation > newest.0 => {
-                let metadata = postcard::from_bytes_exact(body);
-                newest = (
+            Some((FORMAT_VERSION, generation, body)) if generation > newest.0.generation => {
+                let (metadata, repaired_segments) =
+                    decode_body(body).ok_or(DecisionError::Corrupt { path })?;
+                let files = MetadataFiles {
                     generation,
-                    metadata.or(Err(DecisionError::Corrupt { path }))?,
-                );
+                    damaged_segments: Vec::new(),
+                    loaded_recovery_epoch: metadata.recovery_epoch,
+                    repaired_segments,
+                };
+                newest = (files, metadata);
             }
             Some((FORMAT_VERSION, ..)) | None => {}
             Some((version, ..)) => return Err(DecisionError::UnsupportedVersion { path, version }),
         }
     }
     Ok(newest)
-}
-
-/// Syncs `metadata` as `generation`, which must follow the newest one in `directory`.
-pub(crate) fn sync_metadata(
-    directory: &Path,
-    generation: u64,
-    metadata: &LogMetadata,
-) -> Result<(), DecisionError> {
-    let next_path = get_file_path(directory, generation + 1);
-    if !next_path.exists() {
-        overwrite_file(directory, &next_path, vec![0])?;
-    }
-    let path = get_file_path(directory, generation);
-    overwrite_file(directory, &path, encode_file(generation, metadata))
 }
 
 fn overwrite_file(directory: &Path, path: &Path, mut bytes: Vec<u8>) -> Result<(), DecisionError> {

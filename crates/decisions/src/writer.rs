@@ -12,7 +12,7 @@ use nilhaven_protocol::decision_store::{LogMetadata, Marks, Sequence};
 use crate::format::{HEADER_BYTES, encode_header, get_frame_digest, get_segment_path};
 use crate::log::{Log, QueuedRecord, Segment, Summary, get_first_live_bucket};
 use crate::marker::{HEADER_DIGEST, SyncedLog};
-use crate::metadata::sync_metadata;
+use crate::metadata::MetadataFiles;
 use crate::{DecisionError, DiskOptions};
 
 /// Files are extended with zeros to a multiple of this. Most commits then overwrite allocated
@@ -35,7 +35,7 @@ pub(crate) struct Writer {
     active_segment: Option<ActiveSegment>,
     /// Covers every synced record.
     synced: Summary,
-    metadata_generation: u64,
+    metadata_files: MetadataFiles,
 }
 
 impl Writer {
@@ -44,7 +44,7 @@ impl Writer {
         directory: File,
         options: DiskOptions,
         synced: Summary,
-        metadata_generation: u64,
+        metadata_files: MetadataFiles,
     ) -> Self {
         Self {
             log,
@@ -52,7 +52,7 @@ impl Writer {
             options,
             active_segment: None,
             synced,
-            metadata_generation,
+            metadata_files,
         }
     }
 
@@ -116,9 +116,8 @@ impl Writer {
     }
 
     fn replace_metadata(&mut self, metadata: &LogMetadata) -> Result<(), DecisionError> {
-        self.metadata_generation += 1;
-        sync_metadata(&self.log.directory, self.metadata_generation, metadata)?;
-        self.update_marker(|synced| synced.metadata_generation = self.metadata_generation)
+        (self.metadata_files).sync_metadata(&self.log.directory, metadata)?;
+        self.update_marker(|synced| synced.metadata_generation = self.metadata_files.generation)
             .map_err(DecisionError::with_path(&self.log.directory))
     }
 

@@ -129,6 +129,31 @@ fn log_without_a_marker_is_unverified_unless_it_is_visibly_damaged() {
 }
 
 #[test]
+fn damage_marks_a_log_as_altered_only_until_a_recovery_has_ended() {
+    let mut machine = Machine::create();
+    let reboot_machine = |machine: &mut Machine| {
+        machine.runtime = tempdir().unwrap();
+        machine.read_state()
+    };
+    let write_metadata = |machine: &Machine, recovery_epoch| {
+        let mut disk = machine.open_store();
+        (disk.store.write_metadata(create_metadata(recovery_epoch))).unwrap();
+    };
+    write_metadata(&machine, 1);
+    let path = machine.list_segments().remove(1);
+    // The second round damages the header of the segment that the first has repaired.
+    for (epoch, offset) in [(1, HEADER_BYTES + 20), (2, HEADER_BYTES - 1)] {
+        edit_file(&path, |bytes| bytes[offset] ^= 1);
+        write_metadata(&machine, epoch);
+        assert_eq!(reboot_machine(&mut machine), DiskState::Altered);
+        for _ in 0..2 {
+            write_metadata(&machine, epoch + 1);
+            assert_eq!(reboot_machine(&mut machine), DiskState::Unverified);
+        }
+    }
+}
+
+#[test]
 fn corrupt_metadata_gives_the_previous_one_and_marks_the_log_as_altered() {
     let machine = Machine::create();
     for epoch in 1..=3 {

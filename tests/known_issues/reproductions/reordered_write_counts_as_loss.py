@@ -1,0 +1,53 @@
+"""A power cut keeps only an unsynced write's later block in two logs, which counts as a loss.
+
+In the control, it keeps neither block.
+"""
+
+import shutil
+import signal
+import struct
+import zlib
+
+from support.consortium import IS_CONTROL, run_scenario, stop_nodes, wait_until
+from support.levels import IDENTIFIERS, wait_for_verdict
+
+HEADER_BYTES = 28
+FRAME_HEADER = struct.Struct("<4sII")
+BLOCK_BYTES = 4096
+
+
+def append_frame_after_hole(node):
+    """Appends a block of zeros to the only segment, and then a valid copy of its first frame."""
+    [path] = node.directory.glob("data/decisions/*.segment")
+    content = path.read_bytes() + bytes(BLOCK_BYTES)
+    marker, length, _ = FRAME_HEADER.unpack_from(content, HEADER_BYTES)
+    body = content[HEADER_BYTES + FRAME_HEADER.size :][:length]
+    checksum = zlib.crc32(struct.pack("<Q", len(content) - HEADER_BYTES) + body)
+    path.write_bytes(content + FRAME_HEADER.pack(marker, length, checksum) + body)
+
+
+def find_loss_reason(gateway):
+    reasons = gateway.get_status().get("not_ready_reasons", [])
+    return next((reason for reason in reasons if "empty or old disks" in reason), None)
+
+
+def find_violation(consortium):
+    consortium.start_cluster(member_count=2, min_responders=2)
+    querier = consortium.members[0]
+    wait_for_verdict(querier, complete=True)
+    stop_nodes(consortium.list_nodes(), signal.SIGKILL)
+    if not IS_CONTROL:
+        for aggregator in consortium.aggregators[:2]:
+            append_frame_after_hole(aggregator.nodes[0])
+    for node in consortium.list_nodes():
+        shutil.rmtree(node.runtime_directory)
+        node.start()
+    gateway = querier.nodes[0]
+    wait_until(
+        lambda: "verdict" in gateway.send_query(IDENTIFIERS) or find_loss_reason(gateway),
+        "the gateway gives a verdict or reports a loss",
+    )
+    return find_loss_reason(gateway)
+
+
+run_scenario(find_violation)
