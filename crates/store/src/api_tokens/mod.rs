@@ -48,6 +48,15 @@ impl Store {
         if is_final_rejection {
             return Ok(None);
         }
+        // The tag of `config` is applied only after a history check, and a check needs a leader.
+        if matches!(credential, Credential::Config)
+            && required == TokenFreshness::Confirmed
+            && !node.history.is_current()
+            && !node.has_lease()
+            && (node.history.fence.facts.borrow()).is_config_revoked_in_newest_history()
+        {
+            return Err(Unavailability::UnverifiedHistory);
+        }
         let refresh_timeout = match required {
             TokenFreshness::Current if !node.has_lease() => Some(node.get_request_timeout()),
             _ if record.is_some() && freshness >= Some(required.min(TokenFreshness::Confirmed)) => {

@@ -87,6 +87,11 @@ impl Facts {
         })
     }
 
+    /// Unlike [`Self::is_revoked`], it needs no history check.
+    pub(crate) fn is_config_revoked_in_newest_history(&self) -> bool {
+        self.has_fact(Fact::ConfigTokenRevoked(self.newest_history))
+    }
+
     /// Returns `None` for the token `config` until a history check has passed.
     pub(crate) fn compute_revocation_tag(&self, hash: SecretHash) -> Option<FenceTag> {
         Some(self.compute_tag(match hash {

@@ -357,3 +357,35 @@ async fn a_revocation_that_every_node_has_gets_a_witness() {
     revoke_token(&group, "operator").await;
     assert_ne!(*group.witness.borrow(), Some(Witness::default()));
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_before_its_history_check_refuses_the_revoked_config_token() {
+    let mut group = Group::start(5).await;
+    let secret = create_token(&group, "operator").await;
+    let isolated_node = if group.find_leader().await == 4 { 3 } else { 4 };
+    let witness = group.witness.send_replace(None);
+    group.kill_node(isolated_node);
+    group.start_node(isolated_node);
+    let (isolated, fence) = (group.get_store(isolated_node), TestFence::default());
+    let check = |credential| check_token(isolated, credential, Confirmed);
+    wait_until("the tokens are confirmed", || {
+        check(to_credential(&secret)) == Some(true)
+    })
+    .await;
+    group.set_partition(isolated_node, true, true);
+    wait_until("the lease ends", || {
+        check_token(isolated, Credential::Config, Current).is_none()
+    })
+    .await;
+    group.witness.send_replace(witness);
+    assert_eq!(check(Credential::Config), Some(true));
+
+    fence.is_reachable.store(true, Ordering::Relaxed);
+    for (_, store) in group.list_running() {
+        fence.connect_store(store);
+    }
+    revoke_token(&group, "config").await;
+    isolated.set_fence_tags(fence.list_tags());
+    assert_eq!(check(Credential::Config), None);
+    assert_eq!(check(to_credential(&secret)), Some(true));
+}
