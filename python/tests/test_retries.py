@@ -12,6 +12,7 @@ import pytest
 from nilhaven import (
     Client,
     Identifier,
+    LevelChange,
     ProblemError,
     Report,
     RetryPolicy,
@@ -154,3 +155,12 @@ def test_query_ids_are_version_7_with_the_current_time():
 
 def test_repr_omits_identifier_values():
     assert "d-17" not in repr(DEVICE)
+
+
+@pytest.mark.parametrize("method", ["save_reports", "change_levels"])
+def test_a_batch_response_with_another_result_count_fails_over(start_nodes, method):
+    receipts = [{"report_id": "case-1", "outcome": "duplicate"}]
+    client, _ = start_nodes([(200, {"results": []}, {}), (200, {"results": receipts}, {})])
+    report = Report("case-1", DEVICE, "other", datetime.now().astimezone())
+    item = report if method == "save_reports" else LevelChange("case-1", 2, 4)
+    assert getattr(client, method)([item]) == ["duplicate"]

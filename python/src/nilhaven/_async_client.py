@@ -160,7 +160,8 @@ class AsyncClient:
         If one is invalid, none is saved. A conflict is the outcome of its report.
         """
         body = {"reports": [encode_report(report) for report in reports], "allowance": allowance}
-        request = Request("POST", "/v1/reports/batch", decode_outcomes, body)
+        decode = partial(decode_outcomes, len(body["reports"]))
+        request = Request("POST", "/v1/reports/batch", decode, body)
         return await self._execute(request)
 
     async def amend_report(self, report: Report, revision: int) -> ReportOutcome:
@@ -188,7 +189,8 @@ class AsyncClient:
     async def change_levels(self, changes: Sequence[LevelChange]) -> list[ReportOutcome]:
         """Change up to 1,000 levels. A conflict or an unknown ID is the outcome of its change."""
         body = {"levels": [encode_level_change(change) for change in changes]}
-        request = Request("POST", "/v1/report-levels", decode_outcomes, body)
+        decode = partial(decode_outcomes, len(body["levels"]))
+        request = Request("POST", "/v1/report-levels", decode, body)
         return await self._execute(request)
 
     async def get_report(self, report_id: str) -> SavedReport:

@@ -224,7 +224,9 @@ def decode_outcome(receipt: JsonObject) -> ReportOutcome:
     return outcome
 
 
-def decode_outcomes(response: JsonObject) -> list[ReportOutcome]:
+def decode_outcomes(expected_count: int, response: JsonObject) -> list[ReportOutcome]:
+    if (result_count := len(response["results"])) != expected_count:
+        raise ValueError(f"expected {expected_count} results, found {result_count}")
     return [decode_outcome(receipt) for receipt in response["results"]]
 
 
