@@ -13,13 +13,21 @@ The tester, a model, had written none of this code. All runs were on a heavily l
 | A reboot with a torn last record in every log | Held. |
 | A founding, an added committee, a reboot with one empty disk, and then the loss of the new committee's disks | Held: only that loss caused refusals, and no final answer changed. |
 | Every node is killed right after an answer, and the aggregators return on disks from just before it. | A second answer, at the first try. It is the second limit, but the README did not say that a crash forgets positions. |
-| A gateway without its record retries every 10 ms during a recovery on old disks, while the other members' links have 20, 60 or 300 ms more delay. | No second answer in 3,100 retries. A trace that delays only the reports gives one. **Open.** |
+| A gateway without its record retries every 10 ms during a recovery on old disks, while the other members' links have 20, 60 or 300 ms more delay. | No second answer in 3,100 retries. A trace that delays only the reports gives one. **Open** for delays over 2 s. |
 | Two of three aggregators in turn recover from one corrupt record, and then every node reboots. | A false loss, where 0.5.0 serves at once. Fixed. |
 | One aggregator sends a forged restart once (trace). | Earlier IDs stay expired after it has stopped. **Open.** |
 | Two members report a loss of all times (trace). | Other members' queries are refused. **Open.** |
 
 **Late reports.** A gateway without evidence cannot tell a loss from a founding, and cannot wait for members that may be down. In the trace, however, the members that had found the loss answered the batch.
-A coordinator could ask only responders whose ping names its current run. That was not tried.
+A status now says whether every member, and every linked node, has named the run in a ping. After a restart, gateways count the run only then, or once it is 2 s old. A start with an absent member thus waits up to 2.5 s.
+A node that connects later than that, or after all others have reported, looks like one that is down. With reports held for 5 s, the trace still gets `TooFewResponders` after a verdict.
+To apply the timeout only once k members have reported would keep a founding with fewer members from becoming ready. That was not tried.
+
+| rejected on paper | why |
+|---|---|
+| ask only responders whose ping names the coordinator's run | a surviving coordinator has no new run, and a refusal is a second answer too |
+| wait only for runs that were restarts | survivors and runs that recovered from them form a quorum |
+| wait for every new run | with a member down, a rolling restart would lose its quorum |
 
 **Repaired damage.** A recovery copies the missing values, but the corrupt bytes stay until their segment expires. Without a marker, the log was `Altered` again at each start, and had no position.
 Reporting the position anyway is unsafe: it does not count copies, or votes before the last watermark. Rewriting the segment needs free space.

@@ -20,10 +20,16 @@ pub(super) struct SyncedLog {
 
 impl SyncedLog {
     /// Returns the status for a member node that has admitted `known_run_id`.
-    pub fn create_status(&self, known_run_id: Option<u32>, now: Micros) -> LogStatus {
+    pub fn create_status(
+        &self,
+        known_run_id: Option<u32>,
+        has_all_reports: bool,
+        now: Micros,
+    ) -> LogStatus {
         LogStatus {
             synced: self.synced,
             run_age: now.saturating_sub(self.recovered_at),
+            has_all_reports,
             history: (known_run_id != Some(self.synced.run_id)).then(|| self.history.clone()),
         }
     }

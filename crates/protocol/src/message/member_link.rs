@@ -126,7 +126,7 @@ pub struct Ping {
     pub manifest_version: u32,
     /// Whether the sender can score batches.
     pub is_responder_ready: bool,
-    /// The last run of the receiver's acceptor whose history the sender has checked.
+    /// The last run of the receiver's acceptor whose history the sender has checked. `None` while a loss is undated.
     pub known_run_id: Option<u32>,
     /// The timestamps of the query IDs whose values the sender has found that this committee may have lost.
     pub lost_timestamps: TimestampSet,
@@ -172,6 +172,8 @@ pub struct LogStatus {
     pub synced: RunPosition,
     /// The time since the run's recovery.
     pub run_age: Micros,
+    /// Whether every member and linked node has checked this run, so that [`Status::lost_timestamps`] has their reports.
+    pub has_all_reports: bool,
     /// The history at the end of that recovery, unless the receiver knows the run.
     pub history: Option<Arc<LogHistory>>,
 }

@@ -298,6 +298,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         log: Some(LogStatus {
             synced: SYNCED,
             run_age: 2_000_000,
+            has_all_reports: true,
             history: Some(create_metadata().history.into()),
         }),
         lost_timestamps: vec![0..5, 9..12].into(),

@@ -386,9 +386,7 @@ fn process_that_gateways_have_retired_recovers_again_without_a_query() {
     assert_eq!(cluster.check_history(), Ok(()));
 }
 
-#[test]
-#[should_panic(expected = "the query ID has a second value")]
-fn known_issue_a_gateway_without_a_record_answers_before_the_loss_reports_arrive() {
+fn lose_value_and_hold_reports() -> (Cluster, Request) {
     let mut cluster = start_system(1);
     let request = decide_request(&mut cluster, QUERIER);
     // The other members run and find the loss, but their reports are late.
@@ -398,6 +396,21 @@ fn known_issue_a_gateway_without_a_record_answers_before_the_loss_reports_arrive
     });
     restart_querier(&mut cluster, Replaced);
     restart_together(&mut cluster, &A[..3], Replaced);
+    (cluster, request)
+}
+
+#[test]
+fn gateway_without_a_record_waits_for_the_loss_reports() {
+    let (mut cluster, request) = lose_value_and_hold_reports();
+    assert_no_second_value(&mut cluster, request, 1900 * MILLISECOND);
+    cluster.hold_frames(|_| false);
+    assert_request_expires(&mut cluster, request);
+}
+
+#[test]
+#[should_panic(expected = "the query ID has a second value")]
+fn known_issue_a_gateway_without_a_record_answers_if_the_loss_reports_time_out() {
+    let (mut cluster, request) = lose_value_and_hold_reports();
     assert_no_second_value(&mut cluster, request, 5 * SECOND);
 }
 

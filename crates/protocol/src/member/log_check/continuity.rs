@@ -64,6 +64,10 @@ impl Continuity {
         }
     }
 
+    pub fn get_anchor(&self) -> Option<RestartId> {
+        self.anchor
+    }
+
     pub fn get_run_id(&self, aggregator: u8) -> Option<u32> {
         Some(self.runs.get(&aggregator)?.id)
     }

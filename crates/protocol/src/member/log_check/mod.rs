@@ -24,6 +24,8 @@ use crate::timestamp_set::TimestampSet;
 
 /// How long the driver may leave new positions unsaved.
 pub const LOG_RECORD_INTERVAL: Micros = 2 * SECOND;
+/// The age of a run from which gateways no longer wait for the loss reports of member nodes that may be down.
+const LOSS_REPORT_TIMEOUT: Micros = 2 * SECOND;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct CommitteeLog {
@@ -72,6 +74,8 @@ pub(super) struct LogCheck {
     used: UsedTimestamps,
     /// See [`Status::lost_timestamps`](crate::message::Status::lost_timestamps). One aggregator's word is never saved.
     relayed: BTreeMap<AggregatorAddress, TimestampSet>,
+    /// Whether each acceptor may still relay a loss that precedes its run. Its shares do not count meanwhile.
+    awaits_reports: BTreeMap<AggregatorAddress, bool>,
     /// The last reading of the committee's clock.
     unix_ms: u64,
     /// Set by a new run, a first use or a loss, which the driver saves at once.
@@ -94,10 +98,10 @@ impl LogCheck {
         }
     }
 
-    /// Returns the admitted run of `acceptor`.
+    /// Returns the admitted run of `acceptor`, once [`Self::get_lost_timestamps`] has every loss that was found.
     pub fn get_run_id(&self, acceptor: AggregatorAddress) -> Option<u32> {
         let log = self.committees.get(&acceptor.committee)?;
-        log.continuity.get_run_id(acceptor.aggregator)
+        (log.continuity.get_run_id(acceptor.aggregator)).filter(|_| log.undated_loss_age.is_none())
     }
 
     /// Returns the timestamps of the IDs whose values this node has found that `committee` may have lost.
@@ -117,6 +121,34 @@ impl LogCheck {
 
     /// Takes the `status` of `acceptor`, and returns whether its shares count.
     pub fn check_status(
+        &mut self,
+        acceptor: AggregatorAddress,
+        status: &LogStatus,
+        aggregator_count: usize,
+        roster: u32,
+    ) -> bool {
+        let committee = acceptor.committee;
+        let get_anchor = |check: &Self| check.committees.get(&committee)?.continuity.get_anchor();
+        let previous_anchor = get_anchor(self);
+        let is_admitted = self.check_run(acceptor, status, aggregator_count, roster);
+        // Without a new restart, earlier reports suffice, so a rolling restart never waits.
+        let may_lack_reports = get_anchor(self) != previous_anchor
+            || !self.awaits_reports.contains_key(&acceptor)
+            || (self.awaits_reports.iter())
+                .any(|(other, &awaits)| awaits && other.committee == committee);
+        let awaits_reports =
+            may_lack_reports && !status.has_all_reports && status.run_age < LOSS_REPORT_TIMEOUT;
+        self.awaits_reports.insert(acceptor, awaits_reports);
+        is_admitted && !awaits_reports
+    }
+
+    /// Returns whether `acceptor` may still relay a loss that precedes its run.
+    pub fn awaits_reports(&self, acceptor: AggregatorAddress) -> bool {
+        self.awaits_reports.get(&acceptor) == Some(&true)
+    }
+
+    /// Checks the history in `status` if its run is new, and returns whether that run is admitted.
+    fn check_run(
         &mut self,
         acceptor: AggregatorAddress,
         status: &LogStatus,
@@ -145,7 +177,7 @@ impl LogCheck {
         is_admitted
     }
 
-    /// Records how far `acceptor` has got, and returns whether the shares of that run count.
+    /// Records how far `acceptor` has got, and returns whether that run is admitted.
     pub fn observe_position(&mut self, acceptor: AggregatorAddress, synced: RunPosition) -> bool {
         if synced.position.shows_votes() {
             self.observe_use(acceptor.committee);

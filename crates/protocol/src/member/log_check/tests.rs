@@ -65,6 +65,7 @@ impl Scenario {
                 position: create_position(epoch, 10),
             },
             run_age: 0,
+            has_all_reports: true,
             history: Some(self.history.clone().into()),
         };
         self.check
