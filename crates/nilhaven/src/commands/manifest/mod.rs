@@ -141,15 +141,6 @@ fn print_approvers(manifest: &Manifest, earlier: &[SignedManifest]) {
         let names = approvers.join(", ");
         println!("needs `nilhaven manifest approve` before publication, at: {names}");
     }
-    if let [.., previous, _] = chain[..]
-        && previous.cohort_size < manifest.cohort_size
-        && manifest.cohorts == manifest.derive_cohorts(&chain[..earlier.len()])
-        && manifest.cohorts != manifest.derive_cohorts(&[previous])
-    {
-        println!(
-            "restores former cohorts; nodes of release 0.4.0 that approved the lower size must approve that too"
-        );
-    }
     let mut dissenters = review::list_approvers(&chain, earlier.len() - 1);
     dissenters.retain(|name| !approvers.contains(name));
     if !dissenters.is_empty() {
