@@ -51,12 +51,13 @@ REPRODUCTIONS = [
     expect_failure("uncovered_member_exposes_cohort"),
     expect_failure("return_exposes_expired_levels"),
     expect_failure("undeclared_aggregator_becomes_holder"),
-    expect_failure("isolated_node_accepts_revoked_token"),
-    expect_failure("short_outage_stops_other_committees"),
     expect_failure("replaced_aggregator_blocks_retry"),
     expect_failure("reordered_write_counts_as_loss"),
     expect_failure("maintenance_advice_reserves_nothing"),
     expect_failure("paused_gateway_answers_late"),
+    # These bugs are fixed, so their promises must hold.
+    pytest.param("isolated_node_accepts_revoked_token"),
+    pytest.param("short_outage_stops_other_committees"),
 ]
 
 
