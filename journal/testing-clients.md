@@ -12,3 +12,5 @@ These worked, in one run each: the Python client of 0.5.0 (save, get, list, quer
 Django's database calls beside queries in four greenlets, and one `AsyncClient` on six alternating uvloop and asyncio loops.
 
 Not tested: Java under connection flapping or on 2 cores, and gunicorn.
+
+Both open bugs were then fixed, with tests: the example uses a proxy as the account only if the message has none, and the Rust client checks the result count of report and level batches.

@@ -89,7 +89,8 @@ public final class Pacs008Check {
 
     private static CompletableFuture<String> checkCreditor(
             NilhavenClient client, Element transaction, String paymentId, Instant receivedAt) {
-        Optional<Identifier> account = findAccount(transaction).or(() -> findProxy(transaction));
+        Optional<Identifier> account =
+                findText(transaction, "CdtrAcct/Id").isPresent() ? findAccount(transaction) : findProxy(transaction);
         List<Identifier> identifiers = Stream.of(
                         account,
                         findProxy(transaction),

@@ -71,6 +71,14 @@ def test_the_example_reads_envelopes_and_proxies_and_clears_no_invalid_account(r
     )
 
 
+def test_a_clear_proxy_does_not_clear_an_unsupported_account(run_example):
+    account = "<Id><Othr><Id>48120937</Id></Othr></Id>"
+    proxy = "<Prxy><Tp><Cd>TELE</Cd></Tp><Id>+44-2079460124</Id></Prxy>"
+    message = MESSAGE.replace("USABA", "AUBSB").replace(account, account + proxy)
+    unsupported = "no verdict: the creditor's account is invalid or not supported"
+    wait_for_results(run_example, message, ["CLEAR", "SUSPICIOUS", unsupported])
+
+
 def test_the_example_rejects_other_documents(run_example):
     for message, cause in [
         (MESSAGE.replace("pacs.008", "pacs.009"), "exactly one pacs.008"),

@@ -34,7 +34,9 @@ impl Client {
         &self,
         batch: &LevelBatchRequest,
     ) -> Result<Vec<ReportReceipt>, ClientError> {
-        let request = Request::new(Method::POST, "v1/report-levels").with_json(batch);
+        let request = Request::new(Method::POST, "v1/report-levels")
+            .with_json(batch)
+            .with_result_count(batch.levels.len());
         let response: ReportBatchResponse = self.execute(request).await?;
         Ok(response.results)
     }

@@ -215,6 +215,12 @@ impl NodeClient {
             .map(|seconds| Duration::from_secs(seconds.into()));
         let body = response.bytes().await.map_err(convert_error)?;
         if status.is_success() {
+            if let Some(expected) = request.result_count
+                && !serde_json::from_slice::<nilhaven_api::ReportBatchResponse>(&body)
+                    .is_ok_and(|batch| batch.results.len() == expected)
+            {
+                return Err(self.create_unexpected_response(status.as_u16()));
+            }
             let status = status.as_u16();
             return Ok(Success { status, body });
         }

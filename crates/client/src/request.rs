@@ -13,6 +13,8 @@ pub(crate) struct Request<'a> {
     pub parameters: Vec<(&'static str, String)>,
     pub body: Option<Bytes>,
     pub traceparent: Option<&'a str>,
+    /// The number of `results` in a node's answer to a batch.
+    pub result_count: Option<usize>,
 }
 
 impl<'a> Request<'a> {
@@ -23,6 +25,7 @@ impl<'a> Request<'a> {
             parameters: Vec::new(),
             body: None,
             traceparent: None,
+            result_count: None,
         }
     }
 
@@ -37,6 +40,11 @@ impl<'a> Request<'a> {
         self
     }
 
+    pub fn with_result_count(mut self, result_count: usize) -> Self {
+        self.result_count = Some(result_count);
+        self
+    }
+
     pub fn for_query(query: &QueryRequest) -> Self {
         Self::new(Method::POST, "v1/verdicts").with_json(query)
     }
@@ -46,7 +54,9 @@ impl<'a> Request<'a> {
     }
 
     pub fn for_batch(batch: &ReportBatchRequest) -> Self {
-        Self::new(Method::POST, "v1/reports/batch").with_json(batch)
+        Self::new(Method::POST, "v1/reports/batch")
+            .with_json(batch)
+            .with_result_count(batch.reports.len())
     }
 
     /// Validates `report_id`, since an empty ID or `..` would address another route.

@@ -9,7 +9,10 @@ use axum::{
 };
 use nilhaven_client::{
     Client, ClientConfig, ClientError, ConfigError, RetryPolicy,
-    api::{Identifier, IdentifierType, Problem, ProblemCode, QueryResponse},
+    api::{
+        Identifier, IdentifierType, LevelBatchRequest, LevelChange, Problem, ProblemCode,
+        QueryResponse,
+    },
 };
 use parking_lot::Mutex;
 use serde_json::json;
@@ -27,6 +30,7 @@ enum Step {
         retry_after_s: u32,
     },
     SendHtml(StatusCode),
+    SendNoResults,
     Hang,
 }
 use Step::*;
@@ -58,6 +62,7 @@ async fn run_step(step: Step) -> Response {
         )
             .into_response(),
         SendHtml(status) => (status, [("location", "/elsewhere")], "<html>").into_response(),
+        SendNoResults => axum::Json(json!({"results": []})).into_response(),
         Hang => std::future::pending().await,
     }
 }
@@ -251,4 +256,21 @@ fn invalid_configurations_name_the_cause() {
         Client::new(config).err(),
         Some(ConfigError::InvalidCaCertificates)
     ));
+}
+
+#[tokio::test]
+async fn a_batch_without_its_results_is_not_acknowledged() {
+    let (config, log) = start_nodes([SendNoResults, SendNoResults]).await;
+    let levels = vec![LevelChange {
+        report_id: "case-1".into(),
+        revision: 2,
+        level: Some(3),
+    }];
+    let client = Client::new(config).unwrap();
+    let result = client.change_levels(&LevelBatchRequest { levels }).await;
+    assert!(
+        matches!(result, Err(ClientError::UnexpectedResponse { .. })),
+        "{result:?}"
+    );
+    assert_eq!(log.lock().len(), 2);
 }
