@@ -20,3 +20,7 @@ The [known issues](../README.md#known-issues) list the reproduced bugs. Independ
 | command line | `device:device:d-1` and `"device: email=X"` each pass as one device. | seen once |
 | tokens | A superseded node still serves `GET /v1/tokens`, perhaps with an old list. | seen once |
 | standby | A ready member withdrew its cover for 3.7 s, 15 s after a run's last fault. The cause was not traced. | seen once |
+
+## Seen once at a load average of 400
+
+- `one_real_disk_replaces_empty_or_old_ones_of_a_later_generation` found a quarantine after every node had compacted. A compaction may be recorded before the quarantine counts as redundant, which would delay an erasure. Not traced.
