@@ -14,6 +14,7 @@ mod coordinator;
 mod epoch_check;
 mod expiry;
 mod handoffs;
+mod mask_sums;
 mod message_quota;
 mod node;
 mod oprf_server;
@@ -30,6 +31,7 @@ mod run_log;
 mod shares;
 mod sync_monitor;
 mod transitions;
+mod vote;
 
 pub use acceptor::{Acceptor, AcceptorState};
 pub use audits::EXCLUSION_TIME;

@@ -1,16 +1,13 @@
 //! Turns an accepted proposal into this aggregator's shares of its sums.
 
-use nilhaven_crypto::Label;
-use nilhaven_crypto::sharing::{
-    Contribution, FieldElement, MaskHalf, ResponseSeeds, add_contribution_mask_shares,
-    add_mask_shares, derive_zero_share,
-};
+use nilhaven_crypto::sharing::{Contribution, derive_zero_share};
 use nilhaven_manifest::AggregatorSecrets;
 
+use super::mask_sums::sum_mask_shares;
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
 use crate::consortium::Version;
 use crate::log_history::RunPosition;
-use crate::message::{Accept, QueryShares, derive_standby_digest};
+use crate::message::{Accept, QueryShares};
 use crate::query::MAX_IDENTIFIERS;
 use crate::value::{Cover, Entry, Scoring, SumFormat};
 
@@ -107,7 +104,7 @@ impl<'a> CheckedAccept<'a> {
             sets.resize(labels.len(), self.sets[index].expect("the entry is valid"));
         }
 
-        let mask_sums = self.sum_mask_shares(scoring, cohorts, &labels, &sets);
+        let mask_sums = sum_mask_shares(self.version, scoring, cohorts, &labels, &sets);
         let (accept, threshold) = (self.accept, self.version.consortium.manifest.threshold());
         let flag_seed = blake3::derive_key("nilhaven zero seed of flags 1", &accept.zero_seed);
         let shares = results.iter_mut().flat_map(|result| &mut result.shares);
@@ -118,84 +115,4 @@ impl<'a> CheckedAccept<'a> {
         }
         results
     }
-
-    /// Returns, for each of `labels`, the share of the sum of the masks of its set in `sets`.
-    fn sum_mask_shares(
-        &self,
-        scoring: &Scoring,
-        cohorts: &WholeCohorts<'_>,
-        labels: &[Label],
-        sets: &[ResponderSet],
-    ) -> Vec<Contribution> {
-        let seeds = &self.version.secrets.seeds;
-        let answered = scoring.answered.iter().zip(&scoring.nonces);
-        let live = answered
-            .map(|(index, &nonce)| (index, seeds[index].bind_to_response(&scoring.digest, nonce)));
-        let covered = scoring.covers.iter().map(|cover| {
-            let owner_index = usize::from(cover.owner_index);
-            let owner = self.version.consortium.manifest.members[owner_index].id;
-            let digest = derive_standby_digest(&scoring.digest, owner);
-            let seeds = &seeds[usize::from(cover.key_holder_index)];
-            (owner_index, seeds.bind_to_response(&digest, cover.nonce))
-        });
-
-        if scoring.format != SumFormat::WithFlags {
-            return sum_stored_mask_shares(
-                scoring.format,
-                live.chain(covered),
-                cohorts,
-                labels,
-                sets,
-            );
-        }
-
-        let mut sums = vec![Contribution::default(); labels.len()];
-        // Nearly always every member counts in every set, and one pass adds all of them.
-        let mut common_responses = Vec::with_capacity(seeds.len());
-        for (index, response) in live.chain(covered) {
-            if cohorts.is_counted_in_all(index, sets) {
-                common_responses.push(response);
-            } else {
-                let mut shares = vec![Contribution::default(); labels.len()];
-                add_contribution_mask_shares(&[response], labels, &mut shares);
-                cohorts.add_member(index, shares.into_iter(), sets, &mut sums);
-            }
-        }
-        add_contribution_mask_shares(&common_responses, labels, &mut sums);
-        sums
-    }
-}
-
-/// Like [`CheckedAccept::sum_mask_shares`] for a `format` without flags. `responses` are by member index.
-fn sum_stored_mask_shares<'a>(
-    format: SumFormat,
-    responses: impl Iterator<Item = (usize, ResponseSeeds<'a>)>,
-    cohorts: &WholeCohorts<'_>,
-    labels: &[Label],
-    sets: &[ResponderSet],
-) -> Vec<Contribution> {
-    let derive_shares = |response, half| {
-        let mut shares = vec![FieldElement::ZERO; labels.len()];
-        add_mask_shares(&[response], labels, half, &mut shares);
-        shares.into_iter()
-    };
-    let mut sums = vec![FieldElement::ZERO; labels.len()];
-    for (index, response) in responses {
-        cohorts.add_member(
-            index,
-            derive_shares(response, MaskHalf::First),
-            sets,
-            &mut sums,
-        );
-        if format == SumFormat::Version1 {
-            // Adds the second mask to every sum, and takes it out of those in which the member counts.
-            add_mask_shares(&[response], labels, MaskHalf::Second, &mut sums);
-            let negated = derive_shares(response, MaskHalf::Second).map(|share| -share);
-            cohorts.add_member(index, negated, sets, &mut sums);
-        }
-    }
-    let flag = FieldElement::ZERO;
-    sums.into_iter()
-        .map(|tally| Contribution { tally, flag })
-        .collect()
 }
