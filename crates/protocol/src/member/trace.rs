@@ -3,7 +3,7 @@
 use nilhaven_manifest::NodeId;
 
 use super::links::AggregatorAddress;
-use super::submission::Outcome;
+use super::opening::Outcome;
 use crate::message::Rejection;
 use crate::query::QueryId;
 use crate::time::Micros;
