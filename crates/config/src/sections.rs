@@ -7,7 +7,7 @@ use std::{
 };
 
 use nilhaven_scoring::ScoringInjection;
-use nilhaven_transport::LinkDelays;
+use nilhaven_transport::{LinkDelays, Site};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -205,7 +205,8 @@ impl CommonSettings<'_> {
                 reason,
             ));
         }
-        Ok(())
+        Site::validate_matrix(&injection.link_delays.sites)
+            .map_err(|reason| ConfigError::describe_setting("injection.link_delays.sites", reason))
     }
 }
 

@@ -94,7 +94,7 @@ impl Network {
         if let Some(offset_ms) = injection.and_then(|injection| injection.clock_offset_ms) {
             crate::clock::set_wall_clock_offset(offset_ms);
         }
-        let faults = injection.map(|injection| Faults::new(local, injection.link_delays));
+        let faults = injection.map(|injection| Faults::new(local, injection.link_delays.clone()));
         if let Some((faults, path)) = faults
             .as_ref()
             .zip(injection.and_then(|i| i.capture_file.as_ref()))

@@ -33,6 +33,7 @@ const LINK_DELAYS: LinkDelays = LinkDelays {
     seed: 0,
     rtt_ms: [4.0, 4.0],
     jitter_ms: 0.1,
+    sites: Vec::new(),
 };
 
 fn create_member(index: u8) -> NodeId {

@@ -14,7 +14,7 @@ use crate::capture::{CaptureFile, CapturedFrame, Direction};
 use crate::trust::Organization;
 
 /// The simulated wide-area network between organizations. The default has no delay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkDelays {
     /// Determines the round-trip time of every pair of organizations.
@@ -23,6 +23,44 @@ pub struct LinkDelays {
     pub rtt_ms: [f64; 2],
     /// The upper bound of a uniform extra one-way delay per frame.
     pub jitter_ms: f64,
+    /// Member `i` and aggregator `i` are at site `i` modulo the site count. The round-trip time between their sites is
+    /// added to what a pair draws from `rtt_ms`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<Site>,
+}
+
+/// One row of a symmetric matrix of round-trip times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    /// Identifies the site in error messages.
+    pub name: String,
+    /// The round-trip time to another organization at each site, this one included.
+    pub rtt_ms: Vec<f64>,
+}
+
+impl Site {
+    /// Fails with the reason unless `sites` form a symmetric matrix of finite times that are not negative.
+    pub fn validate_matrix(sites: &[Self]) -> Result<(), String> {
+        let site_count = sites.len();
+        for (index, Self { name, rtt_ms }) in sites.iter().enumerate() {
+            let is_time = |time_ms| (0.0..f64::INFINITY).contains(time_ms);
+            if rtt_ms.len() != site_count || !rtt_ms.iter().all(is_time) {
+                return Err(format!(
+                    "rtt_ms of site {name} is {rtt_ms:?}; expected {site_count} finite values of at least 0"
+                ));
+            }
+            for (other, &time_ms) in sites[..index].iter().zip(rtt_ms) {
+                if other.rtt_ms[index] != time_ms {
+                    return Err(format!(
+                        "rtt_ms from site {name} to {} is {time_ms}, but {} in the other direction",
+                        other.name, other.rtt_ms[index]
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 impl LinkDelays {
@@ -36,7 +74,19 @@ impl LinkDelays {
         let fraction = f64::from(u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]]))
             / f64::from(u32::MAX);
         let [low_ms, high_ms] = self.rtt_ms;
-        convert_milliseconds(low_ms + fraction * (high_ms - low_ms))
+        let site_ms = self.get_site_rtt_ms(first, second).unwrap_or(0.0);
+        convert_milliseconds(site_ms + low_ms + fraction * (high_ms - low_ms))
+    }
+
+    fn get_site_rtt_ms(&self, first: Organization, second: Organization) -> Option<f64> {
+        let [row, column] = [first, second].map(|organization| {
+            let index = match organization {
+                Organization::Member(member) => usize::from(member.0),
+                Organization::Aggregator(aggregator) => usize::from(aggregator),
+            };
+            index.checked_rem(self.sites.len())
+        });
+        self.sites[row?].rtt_ms.get(column?).copied()
     }
 }
 

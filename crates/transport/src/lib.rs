@@ -27,7 +27,7 @@ mod wake_timer;
 pub use cookies::set_rollback_handler;
 pub use endpoint::{ByteCounts, DEFAULT_IDLE_TIMEOUT, Endpoint, EndpointConfig, Event, Handler};
 pub use error::{StartError, TrustError};
-pub use faults::{Faults, LinkDelays};
+pub use faults::{Faults, LinkDelays, Site};
 pub use frame_queue::MAX_EXPIRED_BYTES;
 pub use framing::MAX_FRAME_BYTES;
 pub use link::MAX_QUEUED_BYTES;

@@ -43,6 +43,7 @@ pub fn create_cluster_spec(
             seed: *seed,
             rtt_ms: network.rtt_ms,
             jitter_ms: network.jitter_ms,
+            sites: network.sites.clone(),
         };
         spec.scoring_injection = Some(create_scoring_injection(workload));
     }

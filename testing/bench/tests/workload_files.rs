@@ -3,9 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use nilhaven_bench::create_cluster_spec;
 use nilhaven_bench::workload::{
     Disk, EventKind, EventPlan, Workload, WorkloadError, load_workload,
 };
+use nilhaven_manifest::MemberId;
+use nilhaven_transport::Organization::{Aggregator, Member};
 
 fn get_workloads_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")
@@ -129,5 +132,36 @@ fn from_members_selects_members_for_a_partition_of_aggregators() {
             error.to_string().contains("events[0].from_members"),
             "{error}"
         );
+    }
+}
+
+#[test]
+fn sites_determine_the_round_trips_of_a_local_cluster() {
+    let workload = load_named("us.toml", &["network.rtt_ms=[1, 1]"]).unwrap();
+    let delays = create_cluster_spec(&workload, Path::new(""), Path::new(""), None).link_delays;
+    for (first, second, expected_ms) in [
+        (Aggregator(0), Aggregator(4), 65.0),
+        (Member(MemberId(15)), Aggregator(4), 66.0),
+        (Aggregator(1), Member(MemberId(9)), 3.0),
+        (Aggregator(1), Aggregator(1), 0.0),
+    ] {
+        let round_trip = delays.get_round_trip(first, second);
+        assert_eq!((round_trip.as_secs_f64() * 1e3).round(), expected_ms);
+    }
+}
+
+#[test]
+fn invalid_matrix_is_rejected_with_the_site_name() {
+    for (assignment, expected) in [
+        ("network.sites.1.rtt_ms.0=13", "from site LON to FRA is 13"),
+        (
+            "network.sites.7.rtt_ms=[1]",
+            "site WAW is [1.0]; expected 8",
+        ),
+        ("network.sites.2.rtt_ms.2=-1", "site AMS"),
+        ("network.sites.2.rtt_ms.2=nan", "site AMS"),
+    ] {
+        let error = load_named("europe.toml", &[assignment]).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
     }
 }

@@ -72,7 +72,7 @@ pub(crate) fn write_node_config(
     let build_injection = |scoring: Option<ScoringInjection>| {
         (local_cluster || scoring.is_some()).then(|| InjectionSection {
             capture_file: spec.capture_frames.then(|| CAPTURE_FILE_NAME.into()),
-            link_delays: spec.link_delays,
+            link_delays: spec.link_delays.clone(),
             clock_offset_ms: None,
             scoring,
         })

@@ -126,8 +126,9 @@ impl ClusterSpec {
         let Some(hosts) = &self.hosts else {
             return Ok(());
         };
-        let has_link_delay =
-            self.link_delays.rtt_ms != [0.0; 2] || self.link_delays.jitter_ms != 0.0;
+        let has_link_delay = self.link_delays.rtt_ms != [0.0; 2]
+            || self.link_delays.jitter_ms != 0.0
+            || !self.link_delays.sites.is_empty();
         require(
             !has_link_delay && !self.capture_frames,
             "hosts",

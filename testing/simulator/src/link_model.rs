@@ -44,6 +44,8 @@ pub enum RoundTrips {
     OneNearAggregator([Micros; 2]),
     /// The sites of `journal/scale-runs.md`: member i is at site i mod 3, and each aggregator at its own.
     Sites,
+    /// Member i and aggregator i are at site i modulo the size of this matrix.
+    Matrix(&'static [Vec<Micros>]),
 }
 
 impl RoundTrips {
@@ -51,6 +53,13 @@ impl RoundTrips {
         use NodeId::{Aggregator, Member};
         let (row, column) = match (self, pair) {
             (Self::Uniform([low, high]), _) => return rng.random_range(low..=high),
+            (Self::Matrix(rows), _) => {
+                let [row, column] = pair.map(|node| match node {
+                    Member { member, .. } => usize::from(member.0) % rows.len(),
+                    Aggregator { aggregator, .. } => usize::from(aggregator) % rows.len(),
+                });
+                return rows[row][column];
+            }
             (Self::OneNearAggregator([near, far]), _) => {
                 let is_near = |node| matches!(node, Aggregator { aggregator: 0, .. });
                 return if pair.into_iter().any(is_near) {

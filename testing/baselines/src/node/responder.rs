@@ -45,7 +45,7 @@ pub fn get_round_trip(config: &MemberConfig, other_member: MemberId) -> Duration
     let delays = config
         .injection
         .as_ref()
-        .map(|injection| injection.link_delays)
+        .map(|injection| injection.link_delays.clone())
         .unwrap_or_default();
     delays.get_round_trip(
         Organization::Member(config.member),

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 
+use nilhaven_transport::Site;
 use serde::{Deserialize, Serialize};
 
 use super::{Event, Interval, convert_to_us};
@@ -104,6 +105,9 @@ pub struct NetworkSpec {
     pub rtt_ms: [f64; 2],
     /// Largest extra one-way delay of a message.
     pub jitter_ms: f64,
+    /// A matrix of round-trip times, which are added to those from `rtt_ms`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<Site>,
 }
 
 /// The `[scoring]` table.

@@ -3,6 +3,8 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
+use nilhaven_transport::Site;
+
 use super::event::Selection;
 use super::{Event, EventKind, MAX_QUERY_IDENTIFIERS, Role, Workload, WorkloadError};
 
@@ -79,7 +81,7 @@ impl Workload {
         check_range(
             "consortium.nodes_per_member",
             consortium.nodes_per_member,
-            3..=5,
+            1..=5,
         )?;
         check_range("consortium.aggregators", consortium.aggregators, 3..=7)?;
         check_range(
@@ -107,6 +109,7 @@ impl Workload {
         check_range("history.overlap", history.overlap, FRACTION)?;
         check_bounds("network.rtt_ms", network.rtt_ms)?;
         check_range("network.jitter_ms", network.jitter_ms, MILLISECONDS)?;
+        Site::validate_matrix(&network.sites).or_else(|reason| reject("network.sites", reason))?;
         check_range("scoring.median_ms", scoring.median_ms, MILLISECONDS)?;
         check_range("scoring.sigma", scoring.sigma, 0.0..=10.0)?;
         check_range(

@@ -1,5 +1,6 @@
 //! Open-loop traffic over realistic delays and finite cores, which shows latency and what a failure loses.
 
+mod geography;
 mod named;
 mod run;
 mod summary;
@@ -130,11 +131,13 @@ pub struct Phase {
     pub duration: Micros,
 }
 
-/// A consortium of five aggregators, with k half of its members, and its traffic.
+/// A consortium with k half of its members, and its traffic.
 #[derive(Clone, Debug)]
 pub struct Load {
     /// The number of members.
     pub member_count: u16,
+    /// The number of aggregators. [`RoundTrips::Sites`] has room for five.
+    pub aggregator_count: u8,
     /// How many members stop before the traffic begins, after they have published their tables.
     pub absent_member_count: usize,
     /// A member without holders. Failures of random members hit it first.
@@ -182,6 +185,7 @@ impl Default for Load {
         };
         Self {
             member_count: 40,
+            aggregator_count: 5,
             absent_member_count: 0,
             uncovered_member: None,
             slow_member_count: 0,

@@ -2,6 +2,7 @@
 
 use nilhaven_protocol::time::{MILLISECOND, SECOND};
 
+use super::geography::{EUROPE, UNITED_STATES};
 use super::{Failure, Load, Pauses, Phase};
 use crate::{Cores, Hardware, RoundTrips};
 
@@ -55,6 +56,13 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
     };
     let mut wide = quiet.clone().with_rate(12_000.0);
     wide.delays.round_trips = RoundTrips::Uniform([30 * MILLISECOND, 60 * MILLISECOND]);
+    let mut seven_aggregators = Load {
+        member_count: 60,
+        aggregator_count: 7,
+        ..wide.clone()
+    };
+    seven_aggregators.delays.round_trips =
+        RoundTrips::Uniform([20 * MILLISECOND, 60 * MILLISECOND]);
     let mut lossy = noisy.clone();
     lossy.delays.loss_probability = 0.001;
     let with_failure = |failure| {
@@ -100,6 +108,17 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         ("short-pauses", short_pauses),
         ("maintenance", maintenance),
         ("wide", wide),
+        ("seven-aggregators", seven_aggregators),
+        ("europe", noisy.clone().with_sites(&EUROPE)),
+        ("us", noisy.clone().with_sites(&UNITED_STATES)),
+        (
+            "europe-isolated",
+            with_failure(Failure::IsolateAggregators(1)).with_sites(&EUROPE),
+        ),
+        (
+            "us-isolated",
+            with_failure(Failure::IsolateAggregators(1)).with_sites(&UNITED_STATES),
+        ),
         ("noisy", noisy.clone()),
         ("near-capacity", noisy.clone().with_rate(HIGH_RATE)),
         ("packet-loss", lossy),

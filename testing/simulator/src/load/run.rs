@@ -78,7 +78,7 @@ impl<'a> Run<'a> {
     fn start(load: &'a Load, seed: u64) -> Self {
         let scenario = Scenario {
             mode: Mode::Load(load.member_count),
-            aggregator_count: 5,
+            aggregator_count: load.aggregator_count,
             committee_count: 1,
             retention_s: 3_600,
         };
