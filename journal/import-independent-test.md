@@ -30,5 +30,7 @@ A `submit` token has the rows with Java-form addresses rejected, as the manual s
 
 In an empty store, a row with both an alias and a Java-form address kept its spelling's ID, so 8 cases became 12 reports. It now gets the ID of its content.
 
-**Open.** An old file without `report_id` that now stops gets new IDs if the user chooses other columns. Looking up the former columns' ID would drop the payee that the new choice is meant to report,
-and a retraction does not show whether the case was cleared or the misreading removed. The error gives the procedure.
+**Other columns.** An old file without `report_id` that now stops got new IDs if the user chose other columns, which revived retracted cases. Adopting the former columns' ID would drop the payee that the new choice
+is meant to report, and a retraction does not show whether the case was cleared or the misreading removed. At first only the error gave a procedure. The row is now rejected if the member has the ID of its reading by column names,
+which is the only reading that a new stop can displace. That costs one lookup for each row of a file that has no IDs, and whose `--column` changes the identifiers. An ID from the row's raw bytes would hold under any options,
+but not under a respelling or a new export of the same cases, and no release has stored one. So a change from one explicit mapping to another still gives new reports, like an edit.

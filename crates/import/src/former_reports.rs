@@ -16,6 +16,9 @@ const LOOKUP_CONCURRENCY: usize = 8;
 const FORBIDDEN_CAUSE: &str = "report_id: an earlier release may have saved the row under another ID; import it with a token that can read reports";
 const MISREAD_CAUSE: &str =
     "report_id: an earlier release saved the row with a misread category or time zone";
+const REMAPPED_CAUSE: &str = "report_id: an earlier import saved the row from other columns";
+const CORRECTION_ADVICE: &str =
+    "retract that report, and if the case still counts, import the row with a report_id";
 
 const SIMILAR_REPORT_CAUSE: &str = "ip: a report with the rest of this row was saved before; if release 0.3.0 saved it from this row, clear the address's cell and report the address alone, in a row of its own, if the case still counts, and otherwise remove the address's text up to the slash";
 
@@ -35,6 +38,7 @@ pub(crate) async fn reconcile_reports(
         parsed.former_report_id.is_some()
             || !parsed.spelling_ids.is_empty()
             || !parsed.misread_report_ids.is_empty()
+            || !parsed.unmapped_report_ids.is_empty()
             || parsed.cause_if_new.is_some()
             || get_trimmed_id(&parsed.report).is_some()
     };
@@ -67,12 +71,18 @@ async fn reconcile_report(
     let report = &mut parsed.report;
     let lookup = async {
         for spelling_id in &parsed.spelling_ids {
-            let lookup = uploader
-                .client
-                .get_report_state(spelling_id, uploader.is_restore);
-            if lookup.await?.state.is_some() {
+            if has_report_id(uploader, spelling_id).await? {
                 report.report_id.clone_from(spelling_id);
                 break;
+            }
+        }
+        for unmapped_id in &parsed.unmapped_report_ids {
+            if has_report_id(uploader, unmapped_id).await?
+                && !has_report_id(uploader, &report.report_id).await?
+            {
+                return Ok(Some(format!(
+                    "{REMAPPED_CAUSE}, as {unmapped_id}; {CORRECTION_ADVICE}"
+                )));
             }
         }
         for misread_id in &parsed.misread_report_ids {
@@ -81,7 +91,7 @@ async fn reconcile_report(
                 && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing
             {
                 return Ok(Some(format!(
-                    "{MISREAD_CAUSE}, as {misread_id}; retract that report, and if the case still counts, import the row with a report_id"
+                    "{MISREAD_CAUSE}, as {misread_id}; {CORRECTION_ADVICE}"
                 )));
             }
         }
@@ -108,6 +118,12 @@ async fn reconcile_report(
         )),
         Err(error) => Err(error),
     }
+}
+
+/// Returns whether `report_id` is saved or retracted. A token that cannot read reports may ask that.
+async fn has_report_id(uploader: &Uploader, report_id: &str) -> Result<bool, ClientError> {
+    let lookup = (uploader.client).get_report_state(report_id, uploader.is_restore);
+    Ok(lookup.await?.state.is_some())
 }
 
 /// Returns the ID under which release 0.4.0 imported `report`, if that differs from its own.

@@ -20,7 +20,7 @@ use super::{
 const SAMPLE_VALUES: usize = 100;
 /// Bounds the memory for a JSON file whose keys are data.
 const MAX_COLUMNS: usize = 1000;
-const REMAPPING_ADVICE: &str = "the file has no report_id, so other columns give new reports: if an earlier release imported it, choose the same columns, or first retract its reports and remove the rows of cleared cases";
+const REMAPPING_ADVICE: &str = "the file has no report_id, so other columns give new reports: if an earlier release imported it, choose the same columns, or else the rows that it saved are rejected";
 
 static ACCOUNT_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(

@@ -108,6 +108,11 @@ impl Field {
     pub(super) fn has_identifier(self) -> bool {
         self.is_identifier() || matches!(self, Self::Value | Self::AccountNumber)
     }
+
+    /// Returns whether the column has an identifier, or any part of one.
+    pub(super) fn has_identifier_part(self) -> bool {
+        self.has_identifier() || matches!(self, Self::SortCode | Self::RoutingNumber)
+    }
 }
 
 impl fmt::Display for Field {

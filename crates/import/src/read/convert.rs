@@ -27,7 +27,7 @@ const RETRACTION_ADVICE: &str = "retract that report only if it exists, no other
 pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
 /// A mapped, non-empty value.
-#[derive(Clone, Hash)]
+#[derive(Clone, Hash, PartialEq)]
 pub(super) struct Cell {
     pub field: Field,
     pub text: String,
@@ -36,9 +36,11 @@ pub(super) struct Cell {
 }
 
 /// The values of one row.
-#[derive(Default, Hash)]
+#[derive(Clone, Default, Hash)]
 pub(super) struct RowValues {
     pub cells: Vec<Cell>,
+    /// The identifier cells that the row has without any `--column`. Empty if there is no such option.
+    pub unmapped_cells: Vec<Cell>,
     pub has_report_id_column: bool,
     /// The elements of a JSON row's `identifiers`.
     pub nested: Vec<RowValues>,
@@ -104,7 +106,7 @@ impl RowValues {
     }
 
     /// Returns the report of the row on `line`. It has no identifier only under `skip_invalid`.
-    fn convert(&self, line: u64, options: &ReadOptions) -> Result<ParsedReport, String> {
+    pub fn convert(&self, line: u64, options: &ReadOptions) -> Result<ParsedReport, String> {
         if let Some(defect) = &self.defect {
             return Err(defect.clone());
         }
@@ -167,6 +169,7 @@ impl RowValues {
             report,
             dropped_cells,
             former_report_id,
+            unmapped_report_ids: self.derive_unmapped_ids(line, options),
             is_former_id_shared: false,
             spelling_ids: Vec::new(),
             misread_report_ids,
@@ -235,7 +238,7 @@ impl RowValues {
 
     /// Returns the ID that release 0.4.0 derived for this rejected row, if it may have accepted it.
     /// `defect` is ignored, because that release detected only some defects.
-    fn derive_former_id(&self, options: &ReadOptions) -> Option<String> {
+    pub fn derive_former_id(&self, options: &ReadOptions) -> Option<String> {
         let identifiers = self.read_identifiers(options).ok()?;
         let version_1 = [identifiers.version_1?, identifiers.java_addresses].concat();
         let was_valid = identifiers.invalid.len() == identifiers.formerly_valid_count;

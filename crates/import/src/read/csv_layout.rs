@@ -15,6 +15,7 @@ use super::{
     device_format::{DATE, DeviceFormat, compile_pattern, is_text},
     identifiers::RowIdentifiers,
     parse_timestamp,
+    unmapped_reading::resolve_unmapped_column,
 };
 use crate::export::is_exported_header;
 
@@ -34,6 +35,8 @@ pub(super) struct CsvLayout {
     pub delimiter: u8,
     pub header: Vec<String>,
     pub fields: Vec<Option<Field>>,
+    /// The indexes and fields of [`RowValues::unmapped_cells`].
+    unmapped_columns: Vec<(usize, Field)>,
     pub options: Arc<ReadOptions>,
     pub is_header_quoted: bool,
     /// The number of cells of the header's row, which includes blank ones at its end.
@@ -86,7 +89,12 @@ impl CsvLayout {
             Some(Field::Value) => options.identifier_type == Some(IdentifierType::Device),
             field => field == Some(Field::Identifier(IdentifierType::Device)),
         };
+        let unmapped_columns = (header.iter().enumerate())
+            .filter(|_| !fields.contains(&Some(Field::ReportId)))
+            .filter_map(|(index, name)| Some((index, resolve_unmapped_column(name, &options)?)))
+            .collect();
         Self {
+            unmapped_columns,
             delimiter: *delimiter,
             header_cell_count: record.cells.len(),
             row_cell_count: 0,
@@ -236,6 +244,10 @@ impl CsvLayout {
             has_export_header: self.has_export_columns && !self.is_header_quoted,
             ..RowValues::default()
         };
+        for &(index, field) in &self.unmapped_columns {
+            values.insert(field, record.get_text(index), record.is_quoted(index));
+        }
+        values.unmapped_cells = std::mem::take(&mut values.cells);
         values.cells.reserve(self.fields.iter().flatten().count());
         for (index, field) in self.fields.iter().enumerate() {
             if let Some(field) = field.filter(is_needed) {

@@ -18,6 +18,7 @@ use super::{
     columns::{check_unique, is_same_name, resolve_column},
     convert::RowValues,
     survey::{SharedSurvey, Survey},
+    unmapped_reading::resolve_unmapped_column,
 };
 use crate::{ImportError, export::is_exported_line};
 
@@ -185,6 +186,13 @@ impl ObjectMapper<'_> {
             is_exact: self.is_exact,
             ..RowValues::default()
         };
+        for (key, value) in entries.iter().filter(|_| !is_nested) {
+            if let Some(field) = resolve_unmapped_column(key, self.options) {
+                // A value that is no string has never been saved.
+                let _ = insert_value(&mut values, field, value);
+            }
+        }
+        values.unmapped_cells = std::mem::take(&mut values.cells);
         let mut fields = Vec::new();
         let mappings = if is_nested {
             &[]

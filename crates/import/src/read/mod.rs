@@ -22,6 +22,7 @@ mod rejected_rows;
 mod report_id;
 mod split_reports;
 mod survey;
+mod unmapped_reading;
 
 use std::{
     fs::File,
@@ -101,6 +102,8 @@ pub struct ParsedReport {
     pub(crate) is_former_id_shared: bool,
     /// The derived IDs that releases up to 0.4.0 gave the row, if they misread its category or a time.
     pub misread_report_ids: Vec<String>,
+    /// The derived IDs of the row if its identifier columns are read by their names, where `--column` chooses others.
+    pub(crate) unmapped_report_ids: Vec<String>,
     /// Why the report is rejected unless the member already has its ID.
     pub(crate) cause_if_new: Option<String>,
 }

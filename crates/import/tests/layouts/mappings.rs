@@ -378,22 +378,6 @@ fn a_direction_mark_may_precede_an_amounts_sign() {
 }
 
 #[test]
-#[should_panic(expected = "the former ID is not looked up")]
-fn known_issue_a_file_without_ids_counts_again_under_other_columns() {
-    let read_report = |column| {
-        let content = "device,ip\nPuhelin,198.51.100.1\n";
-        let mut reader = open_reader(content, create_options(&[column])).unwrap();
-        reader.next().unwrap().unwrap().unwrap()
-    };
-    let former_id = read_report("device=device").report.report_id;
-    let spelling_ids = read_report("ignore=device").spelling_ids;
-    assert!(
-        spelling_ids.contains(&former_id),
-        "the former ID is not looked up"
-    );
-}
-
-#[test]
 fn an_unlisted_word_is_a_device_unless_it_recurs() {
     assert_lines("report_id,device\ncase-1,first\n", &["first"], &[], &[]);
     let content = "report_id,device\n1,Puhelin\n2,Tietokone\n3,Puhelin\n4,Puhelin\n";

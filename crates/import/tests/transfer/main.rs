@@ -2,6 +2,7 @@
 
 mod backup_levels;
 mod former_readings;
+mod remapped_columns;
 mod reruns;
 mod round_trips;
 mod staging;
