@@ -1,4 +1,4 @@
-//! Keeps a holder's files equal to its memory, and delays each receipt until its payload is synced.
+//! Keeps a holder's files equal to its memory, and delays each receipt until its payload is written.
 //!
 //! The files are a cache of sealed payloads. They are authenticated again when they are loaded, and only
 //! the relays' minimum makes a version usable. So an old, torn or missing file can cost a cover, but
@@ -32,8 +32,18 @@ pub struct PayloadFile {
 pub struct DiskBatch {
     /// The files to delete, which may not exist.
     pub removals: Vec<PayloadFile>,
-    /// The files to create or overwrite, and to sync. No write needs to be atomic.
+    /// The files to create or overwrite. No write needs to be atomic.
     pub writes: Vec<(PayloadFile, Bytes)>,
+}
+
+impl DiskBatch {
+    /// Returns whether the driver must sync `writes`.
+    ///
+    /// A version is replaced within seconds while its owner runs, so the kernel's writeback suffices for the last one
+    /// (`journal/member-scale.md`). A change of the holder's kind removes or writes a shard, and so is synced.
+    pub fn needs_sync(&self) -> bool {
+        !self.removals.is_empty() || self.writes.iter().any(|(file, _)| file.is_shard)
+    }
 }
 
 /// A payload's format changes only with the wire protocol, whose name is therefore the file's version.
@@ -68,7 +78,7 @@ struct Arrival {
 #[derive(Default)]
 pub(crate) struct DiskMirror {
     pub is_loaded: bool,
-    synced_files: BTreeMap<PayloadKey, PayloadFile>,
+    written_files: BTreeMap<PayloadKey, PayloadFile>,
     /// Invalid files, and those of a failed batch.
     unusable_files: BTreeSet<PayloadFile>,
     next_number: u64,
@@ -85,7 +95,7 @@ impl DiskMirror {
     /// Records a file from before the start. `key` is `None` unless the holder has accepted its payload.
     pub fn add_loaded_file(&mut self, file: PayloadFile, key: Option<PayloadKey>) {
         self.next_number = self.next_number.max(file.number.wrapping_add(1));
-        let unusable = key.map_or(Some(file), |key| self.synced_files.insert(key, file));
+        let unusable = key.map_or(Some(file), |key| self.written_files.insert(key, file));
         self.unusable_files.extend(unusable);
     }
 
@@ -107,7 +117,7 @@ impl DiskMirror {
         });
     }
 
-    /// Returns a receipt whose payload is synced, or cannot be in time. A cover from memory is better
+    /// Returns a receipt whose payload is written, or cannot be in time. A cover from memory is better
     /// than the withdrawal that missing receipts would cause.
     pub fn pop_receipt(&mut self, holder: &Holder, now: Micros) -> Option<Transmit> {
         let index = self.receipts.iter().position(|receipt| {
@@ -116,7 +126,7 @@ impl DiskMirror {
             let mut ids = (replica.iter()).flat_map(|replica| replica.list_required_payloads(id));
             self.is_failing()
                 || now >= receipt.deadline
-                || ids.all(|id| self.synced_files.contains_key(&(owner, id)))
+                || ids.all(|id| self.written_files.contains_key(&(owner, id)))
         })?;
         Some(self.receipts.remove(index).transmit)
     }
@@ -129,7 +139,7 @@ impl DiskMirror {
         self.retry_at.is_some()
     }
 
-    /// Returns whether `owner` is publishing, and a sibling syncs its versions. Each would be replaced
+    /// Returns whether `owner` is publishing, and a sibling writes its versions. Each would be replaced
     /// within seconds, so this node writes only those that it has when the owner stops.
     fn are_versions_deferred(&self, owner: MemberId, now: Micros) -> bool {
         (self.arrivals.get(&owner))
@@ -145,10 +155,10 @@ impl DiskMirror {
             return None;
         }
         let evicted =
-            (self.synced_files).extract_if(.., |&(owner, id), _| !holder.has_payload(owner, id));
+            (self.written_files).extract_if(.., |&(owner, id), _| !holder.has_payload(owner, id));
         let mut evicted = Vec::from_iter(evicted.map(|((owner, _), file)| (owner, file)));
         let (mut batch, mut writes, mut byte_count) = (DiskBatch::default(), Vec::new(), 0);
-        for (owner, id) in self.list_unsynced_payloads(holder, now) {
+        for (owner, id) in self.list_unwritten_payloads(holder, now) {
             if byte_count >= BATCH_BYTES {
                 break;
             }
@@ -185,7 +195,7 @@ impl DiskMirror {
     }
 
     /// Returns the payloads to write now, versions first.
-    fn list_unsynced_payloads(&self, holder: &Holder, now: Micros) -> Vec<PayloadKey> {
+    fn list_unwritten_payloads(&self, holder: &Holder, now: Micros) -> Vec<PayloadKey> {
         if self.retry_at.is_some_and(|time| now < time) {
             return Vec::new();
         }
@@ -198,7 +208,7 @@ impl DiskMirror {
         let shards = (holder.owners.iter())
             .flat_map(|(&owner, state)| state.replica.list_shards().map(move |id| (owner, id)));
         (versions.chain(shards))
-            .filter(|key| !self.synced_files.contains_key(key))
+            .filter(|key| !self.written_files.contains_key(key))
             .collect()
     }
 
@@ -208,12 +218,33 @@ impl DiskMirror {
         };
         if is_durable {
             self.retry_at.take_if(|_| !batch.writes.is_empty());
-            self.synced_files.extend(batch.writes);
+            self.written_files.extend(batch.writes);
         } else {
             self.retry_at = Some(now + DISK_RETRY_INTERVAL);
             self.unusable_files.extend(batch.removals);
             (self.unusable_files).extend(batch.writes.into_iter().map(|(_, file)| file));
         }
         self.is_comparison_due = is_durable;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_batch_with_a_shard_or_a_removal_needs_a_sync() {
+        let [version, shard] = [false, true].map(|is_shard| PayloadFile {
+            is_shard,
+            number: 0,
+        });
+        for (removals, files, expected) in [
+            (vec![], vec![version], false),
+            (vec![], vec![version, shard], true),
+            (vec![shard], vec![version], true),
+        ] {
+            let writes = files.into_iter().map(|file| (file, Bytes::new())).collect();
+            assert_eq!(DiskBatch { removals, writes }.needs_sync(), expected);
+        }
     }
 }

@@ -227,7 +227,7 @@ impl Holder {
         context: &mut Context,
         now: Micros,
     ) -> bool {
-        // A second copy would not be verified, so its file must not count as synced.
+        // A second copy would not be verified, so its file must not count as written.
         !self.has_payload(payload.header.owner, payload.header.id)
             && self
                 .handle_payload(payload, Source::Disk, context, now)

@@ -68,7 +68,12 @@ fn check_free_space(directory: &Path, required_bytes: u64) -> io::Result<()> {
 }
 
 /// Returns whether the file is new.
-fn write_file(directory: &Path, file: PayloadFile, contents: &[u8]) -> io::Result<bool> {
+fn write_file(
+    directory: &Path,
+    file: PayloadFile,
+    contents: &[u8],
+    needs_sync: bool,
+) -> io::Result<bool> {
     let mut options = OpenOptions::new();
     // Truncation would free the blocks, and make each sync write the file system's journal.
     options.write(true).create(true).truncate(false).mode(0o600);
@@ -81,8 +86,10 @@ fn write_file(directory: &Path, file: PayloadFile, contents: &[u8]) -> io::Resul
     if length < previous_length {
         file.set_len(length)?;
     }
-    file.sync_data()?;
-    metrics::counter!("nilhaven_standby_syncs_total").increment(1);
+    if needs_sync {
+        file.sync_data()?;
+        metrics::counter!("nilhaven_standby_syncs_total").increment(1);
+    }
     metrics::counter!("nilhaven_standby_written_bytes_total").increment(length);
     Ok(previous_length == 0)
 }
@@ -102,11 +109,11 @@ fn apply_batch(directory: &Path, batch: &DiskBatch) -> io::Result<()> {
     if let Some(result) = removals.reduce(Result::and) {
         sync_directory(directory).and(result)?;
     }
-    let mut has_new_file = false;
+    let (needs_sync, mut has_new_file) = (batch.needs_sync(), false);
     for (file, contents) in &batch.writes {
-        has_new_file |= write_file(directory, *file, contents)?;
+        has_new_file |= write_file(directory, *file, contents, needs_sync)?;
     }
-    if has_new_file {
+    if has_new_file && needs_sync {
         sync_directory(directory)?;
     }
     Ok(())
