@@ -7,6 +7,7 @@ use nilhaven_manifest::Holders;
 use nilhaven_protocol::cohort_rule::WholeCohorts;
 use nilhaven_protocol::consortium::Consortium;
 use nilhaven_protocol::member_set::MemberSet;
+use nilhaven_protocol::value::MemberCounts;
 use nilhaven_publishing::Maintenance;
 
 use super::node::Node;
@@ -47,7 +48,7 @@ impl Node {
         }
     }
 
-    /// Keeps the relay's assessments current. Each takes time quadratic in the number of members.
+    /// Keeps the relay's assessments current.
     pub async fn assess_maintenance_repeatedly(self: Arc<Self>) {
         let mut assessed = None;
         loop {
@@ -87,6 +88,10 @@ struct Cover {
     sole_holders: Vec<usize>,
 }
 
+fn get_counted(counts: Option<MemberCounts>) -> Option<u16> {
+    Some(counts?.counted)
+}
+
 impl Availability {
     fn find_cover(&self, owner_index: usize, live: &MemberSet) -> Option<Cover> {
         let mut sole_holders = Vec::new();
@@ -106,19 +111,27 @@ impl Availability {
 
     /// Returns how many members a query of each member counts, or `None` if it is refused.
     pub fn count_members(&self, consortium: &Consortium) -> Vec<Option<u16>> {
-        self.count_members_with(&self.live, consortium)
+        let counts = self.count_members_with(&self.live, consortium).into_iter();
+        counts.map(get_counted).collect()
     }
 
-    fn count_members_with(&self, live: &MemberSet, consortium: &Consortium) -> Vec<Option<u16>> {
+    fn count_members_with(
+        &self,
+        live: &MemberSet,
+        consortium: &Consortium,
+    ) -> Vec<Option<MemberCounts>> {
         let indices = 0..self.holders.len();
         let absent_indices = indices.clone().filter(|&index| !live.contains(index));
         let covers =
             Vec::from_iter(absent_indices.filter_map(|index| self.find_cover(index, live)));
         let owner_indices = covers.iter().map(|cover| cover.owner_index);
         let usual_cohorts = WholeCohorts::new(consortium, live, owner_indices);
+        let sole_holders: MemberSet = (covers.iter())
+            .flat_map(|cover| cover.sole_holders.iter().copied())
+            .collect();
         let count_for = |querier_index| {
             let is_usable = |cover: &&Cover| !cover.sole_holders.contains(&querier_index);
-            let set = if covers.iter().all(|cover| is_usable(&cover)) {
+            let set = if !sole_holders.contains(querier_index) {
                 usual_cohorts.select_set(querier_index)
             } else {
                 let owner_indices = covers
@@ -127,7 +140,7 @@ impl Availability {
                     .map(|cover| cover.owner_index);
                 WholeCohorts::new(consortium, live, owner_indices).select_set(querier_index)
             };
-            Some(set?.counts.counted)
+            Some(set?.counts)
         };
         indices.map(count_for).collect()
     }
@@ -149,35 +162,82 @@ impl Availability {
         pairs.map(|(first, second)| first.max(second)).collect()
     }
 
+    /// Takes constant time for a member whose stop is evidently safe, and a recount of all queries for any other.
     fn assess_committee(&self, consortium: &Consortium) -> Vec<Maintenance> {
-        let current_counts = self.count_members(consortium);
-        let assess_stop = |stopped_index| {
-            let live: MemberSet = (self.live.iter())
-                .filter(|&index| index != stopped_index)
-                .collect();
-            let counts = self.count_members_with(&live, consortium);
-            let cover = self.find_cover(stopped_index, &live);
-            let mut queriers = (0..self.holders.len()).filter(|&index| {
-                let gets_verdicts = self.linked.contains(index) && current_counts[index].is_some();
-                live.contains(index) || (gets_verdicts && index != stopped_index)
-            });
-            if queriers.clone().any(|index| counts[index].is_none()) {
-                Maintenance::QueriesRefused
-            } else if cover.is_none_or(|cover| !cover.sole_holders.is_empty()) {
-                Maintenance::NotCovered
-            } else if queriers.any(|index| counts[index] < current_counts[index]) {
-                Maintenance::OthersNotCovered
-            } else {
+        let current_counts = self.count_members_with(&self.live, consortium);
+        let has_spare_responder = (current_counts.iter()).all(|counts| {
+            counts.is_some_and(|counts| counts.live > consortium.manifest.min_responders)
+        });
+        let required_holders = self.list_required_holders();
+        let assess_member = |index| {
+            // Every query then keeps its set, in which at most one more member is covered instead of live.
+            if has_spare_responder
+                && !required_holders.contains(index)
+                && self.is_covered_in_all_queries(index)
+            {
                 Maintenance::Safe
+            } else {
+                self.assess_stop(index, &current_counts, consortium)
             }
         };
-        (0..self.holders.len()).map(assess_stop).collect()
+        (0..self.holders.len()).map(assess_member).collect()
+    }
+
+    fn is_covered_in_all_queries(&self, owner_index: usize) -> bool {
+        (self.find_cover(owner_index, &self.live))
+            .is_some_and(|cover| cover.sole_holders.is_empty())
+    }
+
+    /// Returns the holders of each kind of which an absent member has at most two live ones.
+    fn list_required_holders(&self) -> MemberSet {
+        (self.holders.iter().enumerate())
+            .filter(|&(owner_index, _)| !self.live.contains(owner_index))
+            .flat_map(|(_, holders)| [&holders.table, &holders.key])
+            .filter(|holders| {
+                holders
+                    .iter()
+                    .filter(|&&index| self.live.contains(index))
+                    .count()
+                    <= 2
+            })
+            .flatten()
+            .copied()
+            .collect()
+    }
+
+    fn assess_stop(
+        &self,
+        stopped_index: usize,
+        current_counts: &[Option<MemberCounts>],
+        consortium: &Consortium,
+    ) -> Maintenance {
+        let live: MemberSet = (self.live.iter())
+            .filter(|&index| index != stopped_index)
+            .collect();
+        let counts = self.count_members_with(&live, consortium);
+        let mut queriers = (0..self.holders.len()).filter(|&index| {
+            let gets_verdicts = self.linked.contains(index) && current_counts[index].is_some();
+            live.contains(index) || (gets_verdicts && index != stopped_index)
+        });
+        if queriers.clone().any(|index| counts[index].is_none()) {
+            Maintenance::QueriesRefused
+        } else if !self.is_covered_in_all_queries(stopped_index) {
+            Maintenance::NotCovered
+        } else if queriers
+            .any(|index| get_counted(counts[index]) < get_counted(current_counts[index]))
+        {
+            Maintenance::OthersNotCovered
+        } else {
+            Maintenance::Safe
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use nilhaven_manifest::testing::generate_consortium;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
 
     use super::*;
 
@@ -251,6 +311,33 @@ mod tests {
             availability.assess_maintenance(&consortium)[stopped],
             Maintenance::QueriesRefused
         );
+    }
+
+    #[test]
+    fn assessment_equals_a_recount_for_every_stop() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for (cohort_size, min_responders) in [(2, 4), (2, 18), (3, 12)] {
+            let generated = generate_consortium(24, 3, cohort_size, min_responders, rng);
+            let consortium = Consortium::new(generated.manifest);
+            for _ in 0..500 {
+                let live_fraction = rng.random_range(0.5..1.0);
+                let mut availability = Availability {
+                    live: (0..24).filter(|_| rng.random_bool(live_fraction)).collect(),
+                    linked: (0..24).filter(|_| rng.random()).collect(),
+                    holders: consortium.holders.clone(),
+                };
+                availability.holders[rng.random_range(0..24)]
+                    .key
+                    .truncate(rng.random_range(0..4));
+                let counts = availability.count_members_with(&availability.live, &consortium);
+                let expected =
+                    (0..24).map(|index| availability.assess_stop(index, &counts, &consortium));
+                assert_eq!(
+                    availability.assess_committee(&consortium),
+                    Vec::from_iter(expected)
+                );
+            }
+        }
     }
 
     #[test]
