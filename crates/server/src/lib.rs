@@ -12,6 +12,7 @@ mod http_certificate;
 mod huge_pages;
 mod manifest_approval;
 mod manifest_conflicts;
+mod manifest_delta;
 mod manifest_relay;
 mod manifests;
 pub mod member;

@@ -21,6 +21,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::clock::read_monotonic;
 use crate::manifest_approval::ApprovalState;
+use crate::manifest_delta::VersionFile;
 use crate::manifest_relay::RelayLimits;
 use crate::network::Network;
 
@@ -35,7 +36,7 @@ pub struct Manifests<S> {
     directory: ManifestDirectory,
     open_secrets: Box<SecretsOpener<S>>,
     /// The signed file of each version, from version 1.
-    files: Mutex<Vec<Bytes>>,
+    files: Mutex<Vec<Arc<VersionFile>>>,
     latest_version: AtomicU32,
     versions: watch::Sender<Versions<S>>,
     /// Held during an installation.
@@ -76,7 +77,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             files: Mutex::new(
                 chain
                     .iter()
-                    .map(|signed| signed.to_bytes().into())
+                    .map(|signed| VersionFile::new(signed).into())
                     .collect(),
             ),
             latest_version: AtomicU32::new(chain.len() as u32),
@@ -144,7 +145,11 @@ impl<S: Send + Sync + 'static> Manifests<S> {
 
     /// Returns the newest signed file.
     pub fn get_latest_file(&self) -> Bytes {
-        self.files.lock().last().cloned().unwrap_or_default()
+        self.get_latest_version_file().bytes.clone()
+    }
+
+    fn get_latest_version_file(&self) -> Arc<VersionFile> {
+        Arc::clone(self.files.lock().last().expect("a chain is never empty"))
     }
 
     /// Returns a status with the fields that both node types fill alike.
@@ -173,11 +178,30 @@ impl<S: Send + Sync + 'static> Manifests<S> {
 
     /// Verifies `file` against the chain, stores it durably and starts to use it.
     pub async fn install(self: &Arc<Self>, file: Bytes) -> Result<ManifestReceipt, ManifestError> {
+        self.run_installation(move |manifests| manifests.install_blocking(&file))
+            .await
+    }
+
+    /// Like [`Self::install`], but ignores a second peer's copy of a version without parsing it.
+    async fn install_delta(self: &Arc<Self>, delta: Bytes) -> Result<(), ManifestError> {
+        let install =
+            move |manifests: &Self| match manifests.get_latest_version_file().apply_delta(&delta) {
+                Ok(Some(file)) => manifests.install_blocking(&file).map(drop),
+                Ok(None) => Ok(()),
+                Err(error) => Err(ManifestError::Rejected(error.to_string())),
+            };
+        self.run_installation(install).await
+    }
+
+    async fn run_installation<T: Send + 'static>(
+        self: &Arc<Self>,
+        install: impl FnOnce(&Self) -> Result<T, ManifestError> + Send + 'static,
+    ) -> Result<T, ManifestError> {
         let permit = self.installation.clone().acquire_owned().await;
         let manifests = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            manifests.install_blocking(&file)
+            install(&manifests)
         });
         task.await
             .map_err(|error| ManifestError::NotSaved(error.to_string()))?
@@ -213,7 +237,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         self.directory.install(&signed).map_err(convert_error)?;
         let installed = version > latest_version;
         if installed {
-            self.files.lock().push(signed.to_bytes().into());
+            self.files.lock().push(VersionFile::new(&signed).into());
             self.latest_version.store(version, Ordering::Relaxed);
             self.relay.lock().handle_installation();
             if let Some(approval) = &self.approval {
@@ -261,18 +285,20 @@ impl<S: Send + Sync + 'static> Manifests<S> {
     fn handle_message(self: &Arc<Self>, network: &Network, peer: NodeId, message: ManifestMessage) {
         match message {
             ManifestMessage::Fetch { version } => {
-                let index = (version as usize).wrapping_sub(1);
-                let file = self.files.lock().get(index).cloned();
-                if let Some(file) = file
+                let previous_index = (version as usize).wrapping_sub(2);
+                let files = (self.files.lock().get(previous_index..))
+                    .and_then(|files| files.first_chunk().cloned());
+                if let Some([previous, file]) = files
                     && self.relay.lock().try_serve(peer, version, read_monotonic())
                 {
-                    network.send_message(peer, ManifestMessage::Signed(file));
+                    let delta = file.encode_delta(&previous);
+                    network.send_message(peer, ManifestMessage::Signed(delta));
                 }
             }
-            ManifestMessage::Signed(file) if self.relay.lock().try_receive(peer) => {
+            ManifestMessage::Signed(delta) if self.relay.lock().try_receive(peer) => {
                 let manifests = self.clone();
                 tokio::spawn(async move {
-                    if let Err(error) = manifests.install(file).await {
+                    if let Err(error) = manifests.install_delta(delta).await {
                         let error: String = error
                             .to_string()
                             .chars()

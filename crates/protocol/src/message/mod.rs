@@ -62,7 +62,7 @@ pub enum ManifestMessage {
         /// The version number.
         version: u32,
     },
-    /// A signed manifest file.
+    /// A version number, big-endian in 4 bytes, and its signed file as a Zstandard delta against the previous version.
     Signed(bytes::Bytes),
     /// Identifies one version of the sender's chain, and so all earlier ones. It is a frame of its own.
     Hash(ManifestHash),
