@@ -10,8 +10,6 @@ The guess that signature checks dominate a relay was wrong at this size. Over ha
 
 ## Changes
 
-The three changes are complete, but not applied yet: they are in [patches/member-scale.patch](patches/member-scale.patch).
-
 All figures are from one pair of runs on 20 cores of a busy machine, old first. The query thread, which no change touches, fell by
 22% on members and 33% on aggregators, so smaller differences are noise.
 
