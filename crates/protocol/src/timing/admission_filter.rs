@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 pub struct AdmissionFilter {
     credit: AtomicU32,
     has_refused: AtomicBool,
+    has_spare_capacity: AtomicBool,
 }
 
 impl AdmissionFilter {
@@ -16,7 +17,18 @@ impl AdmissionFilter {
         Self {
             credit: AtomicU32::new(credit),
             has_refused: AtomicBool::new(false),
+            has_spare_capacity: AtomicBool::new(true),
         }
+    }
+
+    /// Returns whether optional work, such as redundant requests and background queries, delays no query.
+    /// It turns false as soon as a queue stands anywhere on the path, before any query is refused.
+    pub fn has_spare_capacity(&self) -> bool {
+        self.has_spare_capacity.load(Relaxed)
+    }
+
+    pub(super) fn set_spare_capacity(&self, has_spare_capacity: bool) {
+        self.has_spare_capacity.store(has_spare_capacity, Relaxed);
     }
 
     /// Returns whether a new query goes on to the state machine. Otherwise it is refused as overloaded.

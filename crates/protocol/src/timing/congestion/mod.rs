@@ -9,7 +9,7 @@ use std::sync::Arc;
 use self::window::{DRAIN_TIME, Feedback, MIN_WINDOW, Window};
 use super::estimators::StandingDelay;
 use super::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE, STALL_TIMEOUT};
-use crate::time::{MILLISECOND, Micros, convert_to_seconds};
+use crate::time::{MILLISECOND, Micros, SECOND, convert_to_seconds};
 use crate::tuning::Tuning;
 
 /// The most queries in flight without a window: 160,000 a second, which is several times what a node can serve.
@@ -29,6 +29,11 @@ const FATAL_LOAD: f64 = 2.4;
 const MAX_DELAY_RATIO: Micros = 4;
 /// The least standing delay of those two hops that shows a queue.
 const MIN_QUEUE_DELAY: Micros = MIN_MARGIN / 4;
+
+/// The fraction of the target delay from which no capacity is spare.
+const SPARE_LOAD: f64 = 0.5;
+/// For how long none is spare after that. Optional work would otherwise return as soon as its absence shows.
+const SCARCITY_TIME: Micros = SECOND;
 
 /// The part of a surge's rate that a new window leaves.
 const INITIAL_FRACTION: f64 = 0.6;
@@ -75,6 +80,8 @@ pub(crate) struct CongestionController {
     updated_at: Micros,
     /// The last update without congestion.
     uncongested_at: Micros,
+    /// Until when no capacity is spare.
+    scarce_until: Micros,
     /// The standing delay at the last update.
     delay: Micros,
     reply_margin: Micros,
@@ -98,6 +105,7 @@ impl CongestionController {
             peak_count: 0,
             updated_at: 0,
             uncongested_at: 0,
+            scarce_until: 0,
             delay: 0,
             reply_margin: 0,
             input_waits: [0; 2],
@@ -107,6 +115,12 @@ impl CongestionController {
     /// Returns the most queries in flight, during an overload.
     pub fn get_window(&self) -> Option<f64> {
         self.window.as_ref().map(|window| window.size)
+    }
+
+    /// See [`AdmissionFilter::has_spare_capacity`].
+    #[cfg_attr(not(test), allow(dead_code, reason = "for redundant requests"))]
+    pub fn has_spare_capacity(&self) -> bool {
+        self.filter.has_spare_capacity()
     }
 
     /// Returns the standing delay at the last update.
@@ -252,6 +266,10 @@ impl CongestionController {
             self.served_rate += (rate - self.served_rate) * if is_congested { 0.01 } else { 0.05 };
         }
         self.window.take_if(|window| now >= window.expires_at);
+        if self.window.is_some() || load > SPARE_LOAD {
+            self.scarce_until = now + SCARCITY_TIME;
+        }
+        self.filter.set_spare_capacity(now >= self.scarce_until);
         if let Some(window) = &mut self.window {
             let pace = window.size / path_seconds;
             let burst = MIN_WINDOW + pace * convert_to_seconds(UPDATE_INTERVAL / 2);

@@ -168,3 +168,15 @@ fn a_starved_thread_answers_earlier_but_a_paused_one_does_not() {
     controller.observe_input_wait(20 * MILLISECOND);
     assert!(controller.get_reply_margin() > 2 * 20 * MILLISECOND);
 }
+
+#[test]
+fn spare_capacity_ends_before_the_first_refusal_and_returns_after_the_queue() {
+    let mut model = Model::new();
+    model.offer_queries(CAPACITY_PER_MS - 1, 3_000);
+    assert!(model.controller.has_spare_capacity());
+    let counts = model.offer_queries(CAPACITY_PER_MS + 1, 300);
+    assert_eq!(counts.refusal_count, 0);
+    assert!(!model.controller.has_spare_capacity());
+    model.offer_queries(CAPACITY_PER_MS - 1, 2_000);
+    assert!(model.controller.has_spare_capacity());
+}
