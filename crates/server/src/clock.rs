@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use nilhaven_protocol::time::{MILLISECOND, Micros, Now};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::{ClockId, Timespec, clock_gettime};
 
 static CLOCK: LazyLock<BootClock> = LazyLock::new(|| BootClock::new(read_boot_time()));
 static WALL_CLOCK_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
@@ -77,6 +77,15 @@ pub fn convert_to_micros(instant: Instant) -> Micros {
 /// Converts the protocol's monotonic `time` to a timer deadline.
 pub fn convert_to_instant(time: Micros) -> tokio::time::Instant {
     CLOCK.convert_to_instant(time).into()
+}
+
+/// Converts the protocol's monotonic `time` to a reading of `CLOCK_BOOTTIME`.
+pub fn convert_to_boot_time(time: Micros) -> Timespec {
+    let boot_time = CLOCK.boot_origin.saturating_add(time);
+    Timespec {
+        tv_sec: (boot_time / 1_000_000) as i64,
+        tv_nsec: (boot_time % 1_000_000 * 1_000) as i64,
+    }
 }
 
 /// Converts `duration` to milliseconds, for display.

@@ -1,7 +1,6 @@
 //! Applies the protocol's [`WakePacer`] to the threads of a runtime.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use nilhaven_protocol::driver::WakePacer;
@@ -11,15 +10,8 @@ use tokio::runtime::Builder;
 
 use crate::clock::read_monotonic;
 
-static WAKE_INTERVAL: AtomicU64 = AtomicU64::new(0);
-
-/// When the node's next timer is due.
-static WAKE_DEADLINE: AtomicU64 = AtomicU64::new(Micros::MAX);
-
-/// Notified when a sleep ends after that time. Tokio's timer would fire up to 2 ms later.
-pub static DEADLINE_REACHED: tokio::sync::Notify = tokio::sync::Notify::const_new();
-
 thread_local! {
+    static WAKE_INTERVAL: Cell<Micros> = const { Cell::new(0) };
     /// When the thread last started to wait for events, after any sleep.
     static WAIT_STARTED_AT: Cell<Micros> = const { Cell::new(0) };
     /// Its wake times exclude the time by which a sleep overran.
@@ -30,14 +22,9 @@ thread_local! {
     static OVERSLEEP: Cell<Micros> = const { Cell::new(0) };
 }
 
-/// Sets the interval of every paced thread of the process.
+/// Sets the interval of the calling thread.
 pub fn set_wake_interval(interval: Micros) {
-    WAKE_INTERVAL.store(interval, Relaxed);
-}
-
-/// Sets the time from which the end of a sleep starts a step.
-pub fn set_wake_deadline(deadline: Micros) {
-    WAKE_DEADLINE.store(deadline, Relaxed);
+    WAKE_INTERVAL.set(interval);
 }
 
 /// Makes the threads of `builder` wake at most once per interval while they are busy.
@@ -45,13 +32,10 @@ pub fn pace_wakes(builder: &mut Builder) {
     builder.on_thread_park(|| {
         let (pacer, now) = (PACER.get(), read_monotonic());
         BUSY_TIME.set(now.saturating_sub(pacer.get_wake_time()));
-        let sleep_end = pacer.get_sleep_end(WAKE_INTERVAL.load(Relaxed));
+        let sleep_end = pacer.get_sleep_end(WAKE_INTERVAL.get());
         let wake_at = sleep_end.max(now);
         if sleep_end > now {
             std::thread::sleep(Duration::from_micros(sleep_end - now));
-        }
-        if sleep_end > 0 && wake_at >= WAKE_DEADLINE.load(Relaxed) {
-            DEADLINE_REACHED.notify_one();
         }
         WAIT_STARTED_AT.set(read_monotonic());
         OVERSLEEP.set(WAIT_STARTED_AT.get().saturating_sub(wake_at));
@@ -59,11 +43,7 @@ pub fn pace_wakes(builder: &mut Builder) {
     builder.on_thread_unpark(|| {
         let (mut pacer, now) = (PACER.get(), read_monotonic());
         let woke_at = now.saturating_sub(OVERSLEEP.get());
-        pacer.observe_wake(
-            now - WAIT_STARTED_AT.get(),
-            WAKE_INTERVAL.load(Relaxed),
-            woke_at,
-        );
+        pacer.observe_wake(now - WAIT_STARTED_AT.get(), WAKE_INTERVAL.get(), woke_at);
         PACER.set(pacer);
     });
 }

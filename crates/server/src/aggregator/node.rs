@@ -24,7 +24,7 @@ use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
 use super::key_share::load_key_share;
 use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::clock::read_monotonic;
-use crate::driver::Driver;
+use crate::driver::{Driver, Host};
 use crate::faults::FaultDetector;
 use crate::query_metrics::{AggregatorMetrics, export_coordinator_load, record_dropped_work};
 use crate::standby::AggregatorStandby;
@@ -55,6 +55,28 @@ pub struct Node {
     pub approval_observed: Notify,
     metrics: AggregatorMetrics,
     next_mismatch_log_at: Mutex<Micros>,
+}
+
+struct AggregatorHost {
+    node: Arc<Node>,
+    /// A change wakes no thread.
+    cover_plan: tokio::sync::watch::Receiver<nilhaven_standby::CoverPlan>,
+}
+
+impl Host<AggregatorNode<DiskStore>> for AggregatorHost {
+    fn pass_inputs(
+        &mut self,
+        state: &mut AggregatorNode<DiskStore>,
+        _now: nilhaven_protocol::time::Now,
+    ) {
+        if self.cover_plan.has_changed().unwrap_or(false) {
+            state.set_cover_plan(self.cover_plan.borrow_and_update().clone());
+        }
+    }
+
+    fn handle_event(&mut self, event: AggregatorEvent) {
+        self.node.handle_event(event);
+    }
 }
 
 impl Node {
@@ -150,13 +172,13 @@ impl Node {
         if config.committee == nilhaven_publishing::RELAY_COMMITTEE {
             tokio::spawn(Arc::clone(&node).assess_maintenance_repeatedly());
         }
-        let handler = Arc::clone(&node);
-        tokio::spawn(Arc::clone(&node.driver).run(
-            poller,
-            node.standby.cover_plan.clone(),
-            |state, plan| state.set_cover_plan(plan),
-            move |event| handler.handle_event(event),
-        ));
+        let mut cover_plan = node.standby.cover_plan.clone();
+        cover_plan.mark_changed();
+        let host = AggregatorHost {
+            node: Arc::clone(&node),
+            cover_plan,
+        };
+        tokio::spawn(Arc::clone(&node.driver).run(poller, host));
         Ok(node)
     }
 

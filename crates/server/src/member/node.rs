@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use nilhaven_config::MemberConfig;
 use nilhaven_crypto::{FingerprintKey, Token};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
-use nilhaven_protocol::member::{AggregatorAddress, MemberEvent, MemberNode};
+use nilhaven_protocol::member::{AggregatorAddress, MemberNode};
 use nilhaven_protocol::message::Rejection;
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::timing::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE};
@@ -22,18 +22,18 @@ use super::chunk_scheduler::ChunkScheduler;
 use super::declines::Declines;
 use super::faults::MemberFaults;
 use super::history::may_have_run_release_0_2_0;
+use super::host::MemberHost;
 use super::levels::{ResponderControls, StoredLevels};
 use super::log_record_file::{load_log_record, save_log_record};
-use super::query::Queries;
+use super::query_queue::Queries;
 use super::token_backup::TokenBackups;
 use super::waiters::Waiters;
 use crate::attestation::{log_waits, prepare_runtime_directory};
-use crate::budget_metrics::record_budget_use;
 use crate::clock::{read_clocks, read_monotonic};
 use crate::data_owner::format_owner;
 use crate::driver::Driver;
 use crate::manifest_approval::get_publishing_manifest;
-use crate::query_metrics::{GatewayMetrics, export_gateway_load, record_dropped_work};
+use crate::query_metrics::export_gateway_load;
 use crate::standby::MemberStandby;
 use crate::{Manifests, Network, claim_data_directory};
 
@@ -42,7 +42,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running member node.
 pub struct Node {
-    log_record_change: Arc<tokio::sync::Notify>,
+    pub log_record_change: Arc<tokio::sync::Notify>,
     /// The member's name and the node's number, such as `m00-1`.
     pub name: String,
     pub member: MemberId,
@@ -52,12 +52,11 @@ pub struct Node {
     pub agreed_clock: Arc<AgreedClock>,
     pub manifests: Arc<Manifests<MemberSecrets>>,
     pub admission_filter: Arc<AdmissionFilter>,
-    pub queries: Arc<Queries>,
+    pub queries: Queries,
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
     pub chunk_scheduler: ChunkScheduler,
     pub query_runtime: tokio::runtime::Handle,
     pub responder: Arc<ResponderControls>,
-    metrics: GatewayMetrics,
     pub declines: Mutex<Declines>,
     pub faults: Arc<MemberFaults>,
     pub store: Store,
@@ -173,12 +172,11 @@ impl Node {
             ),
             driver,
             admission_filter,
-            queries: Arc::default(),
+            queries: Queries::default(),
             tokenizations: Arc::default(),
             chunk_scheduler: ChunkScheduler::default(),
             query_runtime: tokio::runtime::Handle::current(),
             responder,
-            metrics: GatewayMetrics::register(),
             declines: Mutex::default(),
             faults,
             manifests,
@@ -208,13 +206,7 @@ impl Node {
         });
         node.store.share_listener(network.get_endpoint());
         (network.get_endpoint()).share_listener(&node.standby.endpoint);
-        let handler = Arc::clone(&node);
-        tokio::spawn(Arc::clone(&node.driver).run(
-            poller,
-            node.standby.holdings.clone(),
-            |state, holdings| state.set_holdings(holdings),
-            move |event| handler.handle_event(event),
-        ));
+        tokio::spawn(Arc::clone(&node.driver).run(poller, MemberHost::new(Arc::clone(&node))));
         let driver = Arc::clone(&node.driver);
         tokio::spawn(export_gateway_load(move || driver.lock_node().get_load()));
         tokio::spawn(save_log_record(
@@ -256,47 +248,6 @@ impl Node {
         2 * fast_count > aggregator_count && self.standby.has_relay_majority()
     }
 
-    fn handle_event(&self, event: MemberEvent) {
-        match event {
-            MemberEvent::QueryFinished(ticket, outcome) => {
-                self.queries.waiters.complete_ticket(ticket, outcome)
-            }
-            MemberEvent::QueryTraced(trace) => {
-                self.metrics.record_trace(&trace);
-                self.faults.record_trace(&trace);
-                self.queries.log.record_trace(trace);
-            }
-            MemberEvent::TokenizationFinished(ticket, tokens) => {
-                self.tokenizations.complete_ticket(ticket, tokens)
-            }
-            MemberEvent::BatchDeclined(coordinator, cause) => {
-                self.declines
-                    .lock()
-                    .record_decline(coordinator, cause, read_monotonic())
-            }
-            MemberEvent::Fence(event) => self.handle_fence_event(event),
-            MemberEvent::WorkDropped(work) => record_dropped_work(work),
-            MemberEvent::LogRecordChanged => self.log_record_change.notify_one(),
-            MemberEvent::ValuesLost(committee) => tracing::error!(
-                committee,
-                "most aggregators have started with empty or old disks, so earlier query IDs expire"
-            ),
-            MemberEvent::ServerExcluded(server) => {
-                tracing::error!(server = %NodeId::from(server), "excluding an OPRF server with a wrong key share");
-                let versions = self.manifests.get_versions();
-                let aggregators = &versions.get_newest().manifest.aggregators;
-                get_exclusion_counter(&aggregators[usize::from(server.aggregator)].name)
-                    .increment(1);
-            }
-            MemberEvent::BudgetUseChanged(server, percents) => {
-                record_budget_use(("server", NodeId::from(server).to_string()), percents)
-            }
-            MemberEvent::Manifest(event) => {
-                self.manifests.handle_event(&self.driver.network, event)
-            }
-        }
-    }
-
     /// Waits up to [`START_TIMEOUT`] for the links and the store. Until the node listens, clients fail over to its
     /// siblings at once; a listening node would refuse queries without links, and be slow while it starts.
     pub async fn wait_for_start(&self) {
@@ -323,6 +274,6 @@ impl Node {
 }
 
 /// Unlike a link's key state, this counter is not reset when the server reconnects.
-fn get_exclusion_counter(aggregator_name: &str) -> metrics::Counter {
+pub(super) fn get_exclusion_counter(aggregator_name: &str) -> metrics::Counter {
     metrics::counter!("nilhaven_oprf_server_exclusions_total", "aggregator" => aggregator_name.to_owned())
 }

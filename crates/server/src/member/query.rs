@@ -14,23 +14,13 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::clock::{convert_to_micros, read_monotonic};
 use crate::member::node::Node;
-use crate::member::query_log::QueryLog;
-use crate::member::state_copy::StateCopy;
-use crate::member::waiters::Waiters;
+use crate::member::query_queue::QueuedQuery;
 
 /// Counts opened values that no honest members could have produced.
 pub const INVALID_VALUE_METRIC: &str = "nilhaven_sums_out_of_range_total";
 
 /// Bounds the work that batches add to one step of the query thread.
 static CHUNK_PERMITS: Semaphore = Semaphore::const_new(32);
-
-/// What verdict requests share with the state machine's steps.
-#[derive(Default)]
-pub struct Queries {
-    pub state_copy: StateCopy,
-    pub waiters: Waiters<Outcome>,
-    pub log: QueryLog,
-}
 
 impl Node {
     /// Returns the verified tokens of reported `identifiers`.
@@ -101,23 +91,15 @@ impl Node {
             is_retry_only: query.is_retry_only,
             requires_complete: query.requires_complete,
         };
-        let received_at = convert_to_micros(query.received_at);
         let had_committee_time = self.has_committee_time();
-        let ((sender, receiver), queries) = (oneshot::channel(), self.queries.clone());
-        self.driver.queue_update(move |state, now| {
-            let is_admitted =
-                request.is_retry_only || state.admit_query(received_at, now.monotonic);
-            queries.state_copy.copy_state(state, now);
-            if is_admitted {
-                let ticket = state.start_query(request, received_at, now);
-                queries.waiters.register_sender(ticket, sender);
-            } else {
-                queries
-                    .log
-                    .record_shed_query(request.query_id, now.monotonic);
-                drop(sender.send(Outcome::Rejected(Rejection::Overloaded)));
-            }
-        });
+        let (reply_sender, receiver) = oneshot::channel();
+        if self.queries.queue_query(QueuedQuery {
+            query: request,
+            received_at: convert_to_micros(query.received_at),
+            reply_sender,
+        }) {
+            self.driver.request_step();
+        }
         let outcome = receiver
             .await
             .unwrap_or(Outcome::Rejected(Rejection::Unavailable));
