@@ -30,12 +30,14 @@ impl Manifest {
             )
         });
         let mut assignment = vec![Holders::default(); ring.len()];
-        for (position, &owner) in ring.iter().enumerate() {
-            let others = ring[position + 1..].iter().chain(&ring[..position]);
-            let candidates: Vec<usize> = (others.copied())
-                .filter(|&index| !self.members[index].declaration.runs_aggregator)
-                .collect();
-            let holders = self.select_holders(owner, &candidates);
+        let is_eligible = |index: &usize| !self.members[*index].declaration.runs_aggregator;
+        let eligible: Vec<usize> = ring.iter().copied().filter(is_eligible).collect();
+        // Two turns of the ring, so that every owner's candidates are one slice.
+        let (two_turns, mut start) = (eligible.repeat(2), 0);
+        for owner in ring {
+            let end = start + eligible.len();
+            start += usize::from(is_eligible(&owner));
+            let holders = self.select_holders(owner, &two_turns[start..end]);
             if !holders.table.is_empty() && !holders.key.is_empty() {
                 assignment[owner] = holders;
             }
