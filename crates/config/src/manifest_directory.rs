@@ -89,6 +89,11 @@ impl ManifestDirectory {
         if !self.verify_candidate(manifest)? {
             return Ok(false);
         }
+        self.store_verified(manifest).map(|()| true)
+    }
+
+    /// Durably stores `manifest`, for which [`Self::verify_candidate`] must have returned `true`.
+    pub fn store_verified(&self, manifest: &SignedManifest) -> Result<(), ConfigError> {
         let (path, bytes) = (
             self.get_file_path(manifest.manifest().version),
             manifest.to_bytes(),
@@ -98,8 +103,7 @@ impl ManifestDirectory {
             let cause = ManifestError::TooLarge(bytes.len());
             return Err(ConfigError::Manifest { path, cause });
         }
-        create_file(&path, &bytes, Access::Public)?;
-        Ok(true)
+        create_file(&path, &bytes, Access::Public)
     }
 
     /// Returns `true` if `manifest` extends the chain, and `false` if it is already in it.

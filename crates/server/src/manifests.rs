@@ -223,7 +223,8 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             }
             _ => reject(error.into()),
         };
-        self.directory
+        let is_new = self
+            .directory
             .verify_candidate(&signed)
             .map_err(convert_error)?;
         // Before the file is stored: a version whose secrets do not open would prevent a restart.
@@ -234,7 +235,11 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             self.approval.is_some(),
         )
         .map_err(reject)?;
-        self.directory.install(&signed).map_err(convert_error)?;
+        if is_new {
+            self.directory
+                .store_verified(&signed)
+                .map_err(convert_error)?;
+        }
         let installed = version > latest_version;
         if installed {
             self.files.lock().push(VersionFile::new(&signed).into());
