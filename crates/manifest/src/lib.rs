@@ -33,7 +33,8 @@ pub use ids::{MAX_MEMBER_NODES, MemberId, NodeId};
 pub use manifest::{AggregatorEntry, Manifest, MemberEntry, OprfKey, Quotas, RoutingEntry, Terms};
 pub use policy::{Policy, Verdict};
 pub use secrets::{
-    AggregatorSecrets, MemberSecrets, SealedSealingKey, SealedSeeds, decrypt_secret, encrypt_secret,
+    AggregatorSecrets, MemberSecrets, SealedSealingKey, SealedSeeds, SeedCache, decrypt_secret,
+    encrypt_secret,
 };
 pub use signed::{MAX_MANIFEST_BYTES, ManifestSignature, SignedManifest};
 pub use statement::{Signed, Statement, hash_value};

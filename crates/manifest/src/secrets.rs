@@ -4,6 +4,8 @@
 //! The signature also covers the recipients' keys: a secret sealed for a draft with a substituted
 //! recipient is invalid in every manifest without that recipient.
 
+use std::collections::BTreeMap;
+
 use nilhaven_crypto::{
     Label, Token,
     envelope::{EncryptionPublicKey, EncryptionSecretKey, Envelope, decrypt, encrypt_to},
@@ -19,6 +21,46 @@ use crate::{Blob, Holders, Manifest, ManifestError, MemberEntry, MemberId, hash_
 
 const SEEDS: &str = "mask seeds";
 const SEALING_KEY: &str = "sealing key";
+
+/// One aggregator's latest decrypted seeds of each member. Most versions repeat their predecessor's ciphertexts.
+pub struct SeedCache {
+    secret_key: EncryptionSecretKey,
+    /// With a hash of their context and ciphertext.
+    entries: BTreeMap<MemberId, ([u8; 32], AggregatorSeeds)>,
+}
+
+impl SeedCache {
+    /// Creates an empty cache that decrypts with `secret_key`.
+    pub fn new(secret_key: EncryptionSecretKey) -> Self {
+        Self {
+            secret_key,
+            entries: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the key to which the seeds must be encrypted.
+    pub fn derive_public_key(&self) -> EncryptionPublicKey {
+        self.secret_key.public_key()
+    }
+
+    fn decrypt_seeds(
+        &mut self,
+        member: MemberId,
+        context: &str,
+        ciphertext: &Blob,
+    ) -> Option<AggregatorSeeds> {
+        let hash = hash_value("nilhaven v1 seed cache", &(context, ciphertext));
+        if self
+            .entries
+            .get(&member)
+            .is_none_or(|entry| entry.0 != hash)
+        {
+            let seeds = decrypt_secret(&self.secret_key, context, ciphertext)?;
+            self.entries.insert(member, (hash, seeds));
+        }
+        Some(self.entries[&member].1.clone())
+    }
+}
 
 /// A member's mask seeds, encrypted to their holders.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -238,6 +280,15 @@ impl Manifest {
         aggregator: u8,
         secret_key: &EncryptionSecretKey,
     ) -> Result<AggregatorSecrets, ManifestError> {
+        self.open_cached_secrets(aggregator, &mut SeedCache::new(secret_key.clone()))
+    }
+
+    /// Like [`Self::open_aggregator_secrets`], but decrypts only the seeds that `cache` lacks.
+    pub fn open_cached_secrets(
+        &self,
+        aggregator: u8,
+        cache: &mut SeedCache,
+    ) -> Result<AggregatorSecrets, ManifestError> {
         if aggregator >= self.aggregator_count() {
             return Err(ManifestError::UnknownAggregator(aggregator));
         }
@@ -247,7 +298,7 @@ impl Manifest {
                 .get_seeds()?
                 .for_aggregators
                 .get(usize::from(aggregator)))
-            .and_then(|ciphertext| decrypt_secret(secret_key, &context, ciphertext))
+            .and_then(|ciphertext| cache.decrypt_seeds(entry.id, &context, ciphertext))
             .filter(|seeds: &AggregatorSeeds| {
                 seeds.aggregator() == aggregator
                     && seeds.aggregator_count() == self.aggregator_count()
@@ -343,4 +394,39 @@ pub fn decrypt_secret<T: DeserializeOwned>(
 ) -> Option<T> {
     let plaintext = decrypt(secret_key, context, &Envelope(ciphertext.to_vec())).ok()?;
     postcard::from_bytes_exact(&plaintext).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::generate_consortium;
+
+    #[test]
+    fn cache_decrypts_only_changed_seeds_and_binds_all_to_their_version() {
+        let rng = &mut rand::rng();
+        let consortium = generate_consortium(4, 3, 2, 2, rng);
+        let key = &consortium.aggregator_keys[0].encryption;
+        let mut cache = SeedCache::new(key.clone());
+        consortium
+            .manifest
+            .open_cached_secrets(0, &mut cache)
+            .unwrap();
+        // Every further decryption fails.
+        cache.secret_key = EncryptionSecretKey::generate(rng);
+
+        let mut successor = consortium.manifest.draft_successor();
+        assert_eq!(
+            successor.open_cached_secrets(0, &mut cache).unwrap().seeds,
+            successor.open_aggregator_secrets(0, key).unwrap().seeds
+        );
+
+        let seeds = successor.generate_seeds(MemberId(1), &consortium.member_keys[1].signing, rng);
+        successor.members[1].seeds = Some(seeds.unwrap());
+        assert!(successor.open_cached_secrets(0, &mut cache).is_err());
+        cache.secret_key = key.clone();
+        assert_eq!(
+            successor.open_cached_secrets(0, &mut cache).unwrap().seeds,
+            successor.open_aggregator_secrets(0, key).unwrap().seeds
+        );
+    }
 }

@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use nilhaven_config::{AggregatorConfig, ManifestDirectory};
-use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_decisions::DiskStore;
-use nilhaven_manifest::{AggregatorSecrets, Manifest, ManifestError, MemberId};
+use nilhaven_manifest::{AggregatorSecrets, Manifest, ManifestError, MemberId, SeedCache};
 use nilhaven_protocol::aggregator::{AggregatorEvent, AggregatorNode, AggregatorStage, Position};
 use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
@@ -83,11 +82,12 @@ impl Node {
     /// Opens the node's links and starts its tasks on the current runtime.
     pub fn start(config: &AggregatorConfig, tuning: &Tuning) -> anyhow::Result<Arc<Self>> {
         let identity = config.load_identity()?;
-        let (aggregator, encryption_key) = (config.aggregator, identity.encryption_key);
+        let aggregator = config.aggregator;
+        let seed_cache = Mutex::new(SeedCache::new(identity.encryption_key));
         let latest_version =
             ManifestDirectory::open(&config.manifest_dir)?.find_latest_version()?;
         let manifests = Manifests::load(&config.manifest_dir, None, move |manifest: &Manifest| {
-            open_secrets(manifest, aggregator, &encryption_key, latest_version).map(Some)
+            open_secrets(manifest, aggregator, &mut seed_cache.lock(), latest_version).map(Some)
         })?;
         let versions = manifests.get_versions();
         let manifest = &versions.get_newest().manifest;
@@ -262,16 +262,16 @@ impl Node {
 fn open_secrets(
     manifest: &Manifest,
     aggregator: u8,
-    encryption_key: &EncryptionSecretKey,
+    seed_cache: &mut SeedCache,
     latest_version: u32,
 ) -> anyhow::Result<AggregatorSecrets> {
     let entry = manifest.aggregators.get(usize::from(aggregator));
-    let is_recipient = entry.map(|entry| entry.keys.encryption == encryption_key.public_key());
+    let is_recipient = entry.map(|entry| entry.keys.encryption == seed_cache.derive_public_key());
     // A replacement lacks the seeds of earlier versions.
     if manifest.version < latest_version && is_recipient == Some(false) {
         return Ok(AggregatorSecrets { seeds: Vec::new() });
     }
-    match manifest.open_aggregator_secrets(aggregator, encryption_key) {
+    match manifest.open_cached_secrets(aggregator, seed_cache) {
         Err(error @ ManifestError::UnreadableSecret { .. }) if is_recipient == Some(true) => {
             tracing::error!(version = manifest.version, %error, "this node cannot vote under the version");
             Ok(AggregatorSecrets { seeds: Vec::new() })
@@ -293,7 +293,12 @@ mod tests {
         seeds.for_aggregators[1].0.reverse();
         let count_seeds = |aggregator, key_index: usize| {
             let key = &consortium.aggregator_keys[key_index].encryption;
-            let secrets = open_secrets(&consortium.manifest, aggregator, key, 1);
+            let secrets = open_secrets(
+                &consortium.manifest,
+                aggregator,
+                &mut SeedCache::new(key.clone()),
+                1,
+            );
             secrets.ok().map(|secrets| secrets.seeds.len())
         };
         assert_eq!(count_seeds(0, 0), Some(4));
