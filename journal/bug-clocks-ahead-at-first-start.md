@@ -1,4 +1,4 @@
-# Reports expire early if all clocks are ahead from a member's first start (open)
+# Reports expire early if all clocks are ahead from a member's first start
 
 **Found by** a review of the manual's limits.
 
@@ -17,8 +17,8 @@ One special case has such a source: a member that joins while the clocks are wro
 other members delay its expiry. That was not built.
 
 An independent reviewer, a model, checked the argument. It holds for a consortium's first start, where a refusal would stop every founding; that case is a limit in the README.
-It does not hold for the special case, which stays a known issue.
+It does not hold for the special case, which was [fixed later](time-in-doubt.md).
 
 [bug-guessed-time.md](bug-guessed-time.md) describes what happens once the clocks are corrected.
 
-**Test.** `first_start_with_clocks_ahead` in `tests/known_issues`, which is expected to fail.
+**Test.** `first_start_with_clocks_ahead` in `tests/known_issues`.

@@ -17,7 +17,7 @@ unless a count is given. `cluster up` leaves a `clock.json` with the real time, 
 - **Holders with an unconfirmed time apply midnight late.** All machines rebooted with an outage of an hour, and only the owner confirmed the time. Its cover still counted a report after its midnight.
   A holder without expiring reports stays ready, so only `nilhaven status` shows the need to confirm. While some holders had confirmed, verdicts omitted the owner.
   After a step of all clocks, coordinators also logged such holders as faulty. To follow the wall clocks would break P7. Not tried: put the owner's time in each version, and let holders add their monotonic time.
-  That helps if the owner has published since the outage.
+  That helps if the owner has published since the outage. [Fixed later](time-in-doubt.md).
 - An expiry 2 s after midnight waited behind midnight's 280,000. Ten seconds later, one batch in which the running member was late and covered still counted it, with `may_include_expired`.
 - The upgrade of 400,000 reports that expired at the next midnight built shards before the look-ahead had finished, and so withdrew a second time, for 2 s. Midnight was then exact under a cover.
 

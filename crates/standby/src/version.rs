@@ -108,6 +108,12 @@ impl HeldVersion {
         self.delta.kind()
     }
 
+    /// Returns whether all of `unix_times_ms` select the same one of the version's days.
+    pub fn selects_one_day(&self, unix_times_ms: &RangeInclusive<u64>) -> bool {
+        select_day(&self.unix_days, *unix_times_ms.start())
+            == select_day(&self.unix_days, *unix_times_ms.end())
+    }
+
     /// Returns the shard's and the delta's output for each of `tokens`, on the version's day that is
     /// nearest to `unix_ms`.
     pub fn look_up_outputs(&self, unix_ms: u64, tokens: &[Token]) -> Vec<u64> {

@@ -49,6 +49,8 @@ pub(crate) struct ExpiryCheck {
     failing_since_ms: AtomicU64,
     /// The store's Unix time, or else the earliest possible one, minus the boot time. 0 before the first check.
     time_offset_ms: AtomicI64,
+    /// The earliest and the latest possible Unix time, minus the boot time. `None` before the first reading.
+    possible_offsets_ms: RwLock<Option<[i64; 2]>>,
 }
 
 impl ExpiryCheck {
@@ -96,11 +98,25 @@ impl Store {
     /// timestamp, so that all members change their levels in the same batch, unless the store's time
     /// contradicts it. An unknown time counts as the earliest possible one, which hides no report.
     pub fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
-        let own_ms = self.inner.node.expiry_check.get_unix_ms();
-        match batch_unix_ms.abs_diff(own_ms) {
-            ..=MAX_BATCH_OFFSET_MS => batch_unix_ms,
-            _ => own_ms,
-        }
+        select_batch_time(batch_unix_ms, self.inner.node.expiry_check.get_unix_ms())
+    }
+
+    /// Returns the range of [`Self::resolve_time`] over all times that the present may have.
+    pub fn resolve_time_range(&self, batch_unix_ms: u64) -> RangeInclusive<u64> {
+        let Some(offsets_ms) = *self.inner.node.expiry_check.possible_offsets_ms.read() else {
+            return 0..=u64::MAX;
+        };
+        let boot_time_ms = get_boot_time_ms();
+        let [earliest_ms, latest_ms] = offsets_ms.map(|offset_ms| {
+            select_batch_time(batch_unix_ms, boot_time_ms.saturating_add_signed(offset_ms))
+        });
+        earliest_ms..=latest_ms
+    }
+
+    /// Reads the time sources for [`Self::resolve_time`]. The store itself reads them only with each
+    /// lease, and a holder also answers without one.
+    pub fn refresh_time(&self) {
+        refresh_time(&self.inner.node);
     }
 
     /// Returns whether an unscheduled report's expiry is overdue, or its state or level depends on a time that
@@ -141,14 +157,32 @@ impl Store {
     }
 }
 
+fn select_batch_time(batch_unix_ms: u64, own_ms: u64) -> u64 {
+    match batch_unix_ms.abs_diff(own_ms) {
+        ..=MAX_BATCH_OFFSET_MS => batch_unix_ms,
+        _ => own_ms,
+    }
+}
+
+/// Returns the readings of the [`TimeRangeSource`] and the store's clock, and caches them for lookups.
+fn refresh_time(node: &Node) -> (Option<RangeInclusive<i64>>, Option<i64>) {
+    let check = &node.expiry_check;
+    let (time_range, time_ms) = (check.read_time_range(), node.get_unix_time_ms());
+    let bounds_ms = (time_range.as_ref()).map(|range| [*range.start(), *range.end()]);
+    if let Some(bounds_ms) = bounds_ms.or(time_ms.map(|time_ms| [time_ms; 2])) {
+        let boot_time_ms = get_boot_time_ms();
+        let compute_offset = |unix_ms: i64| unix_ms.saturating_sub_unsigned(boot_time_ms);
+        let offset_ms = compute_offset(time_ms.unwrap_or(bounds_ms[0]));
+        check.time_offset_ms.store(offset_ms, Ordering::Relaxed);
+        *check.possible_offsets_ms.write() = Some(bounds_ms.map(compute_offset));
+    }
+    (time_range, time_ms)
+}
+
 /// Updates the node's [`ExpiryCheck`]. It runs before each lease, because a lookup cannot read the clock.
 pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
     let check = &node.expiry_check;
-    let (time_range, time_ms) = (check.read_time_range(), node.get_unix_time_ms());
-    if let Some(own_ms) = time_ms.or(time_range.as_ref().map(|range| *range.start())) {
-        let offset_ms = own_ms.saturating_sub_unsigned(get_boot_time_ms());
-        check.time_offset_ms.store(offset_ms, Ordering::Relaxed);
-    }
+    let (time_range, time_ms) = refresh_time(node);
     let mut lag_ms = match node.is_ready() {
         true => MAX_EXPIRY_LAG_MS,
         false => MAX_INITIAL_EXPIRY_LAG_MS,

@@ -1,4 +1,4 @@
-"""A member that first starts after all clocks have jumped ahead expires its reports early.
+"""A member that first starts after all clocks have jumped ahead must not expire its reports early.
 
 An older member knows the right time. In the control, the clocks jump after both first starts.
 """
@@ -11,14 +11,16 @@ from support.consortium import (
     IS_CONTROL,
     REPOSITORY_DIRECTORY,
     VISIBILITY_DELAY_S,
+    create_query,
     run_scenario,
     start_nodes,
 )
 from support.expiry import format_time
-from support.levels import get_sums, save_levels, wait_for_verdict
+from support.levels import IDENTIFIERS, get_sums, save_levels, wait_for_verdict
 
 CLOCK_ERROR_S = 600
 LIFETIME_S = 500
+QUERY_COUNT = 20
 
 
 def find_violation(consortium):
@@ -36,8 +38,13 @@ def find_violation(consortium):
     time.sleep(VISIBILITY_DELAY_S)
     clocks.set_offset("all", CLOCK_ERROR_S)
     time.sleep(VISIBILITY_DELAY_S)
+    for _ in range(QUERY_COUNT):
+        _, answer = querier.nodes[0].send_request("POST", "/v1/verdicts", create_query(IDENTIFIERS))
+        if answer.get("complete") and get_sums(answer)[0] != 4:
+            return f"a complete verdict lacks reports that expire in {LIFETIME_S} s"
+    clocks.set_offset("all", 0)
     if get_sums(wait_for_verdict(querier, complete=True))[0] != 4:
-        return f"a complete verdict lacks reports that expire in {LIFETIME_S} s"
+        return "a complete verdict lacks live reports after the correction of the clocks"
 
 
 run_scenario(find_violation)

@@ -1,6 +1,6 @@
-"""After a reboot of the whole consortium over midnight, holders cover with the previous day.
+"""After a reboot of the whole consortium over midnight, no cover may use the previous day.
 
-In the control, every holder confirms the time.
+The holders confirm the time one by one, and the cover must return.
 """
 
 import importlib
@@ -10,7 +10,6 @@ import uuid
 from pathlib import Path
 
 from support.consortium import (
-    IS_CONTROL,
     REPOSITORY_DIRECTORY,
     VISIBILITY_DELAY_S,
     create_query,
@@ -24,6 +23,7 @@ from support.levels import IDENTIFIERS, get_sums, save_levels
 
 DAY_S = 86_400
 MAX_SETUP_S = 600
+QUERY_COUNT = 10
 
 
 def query_covered_sums(querier, clock_offset_s):
@@ -55,10 +55,12 @@ def find_violation(consortium):
     clock_offset_s = midnight_s + 60 - int(time.time())
     clocks.set_offset("all", clock_offset_s)
     start_nodes([node for node in consortium.list_nodes() if node not in owner.nodes])
-    if IS_CONTROL:
-        for holder in holders:
-            consortium.run_command("confirm-time", *holder.get_connection_options())
     time.sleep(VISIBILITY_DELAY_S)
+    for confirmed_count, holder in enumerate(holders):
+        for _ in range(QUERY_COUNT):
+            if any(sums := query_covered_sums(holders[0], clock_offset_s) or []):
+                return f"expired reports give the sums {sums} after {confirmed_count} confirmations"
+        consortium.run_command("confirm-time", *holder.get_connection_options())
     sums = wait_until(lambda: query_covered_sums(holders[0], clock_offset_s), "a complete verdict")
     if any(sums):
         return f"a complete verdict has the sums {sums} of reports that expired at midnight"

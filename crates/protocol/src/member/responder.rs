@@ -1,6 +1,7 @@
 //! The responder: answers a batch for its own member, and for the absent members that it holds for.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use nilhaven_crypto::Token;
 use nilhaven_crypto::sharing::{Contribution, Nonce, SumKey};
@@ -33,6 +34,12 @@ pub trait LevelSource: Send {
     /// if the member's own time contradicts the committee's clock.
     fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
         batch_unix_ms
+    }
+
+    /// Returns the range of [`Self::resolve_time`] over all times that the present may have.
+    fn resolve_time_range(&self, batch_unix_ms: u64) -> RangeInclusive<u64> {
+        let unix_ms = self.resolve_time(batch_unix_ms);
+        unix_ms..=unix_ms
     }
 
     /// Writes the level of each of `tokens` at `unix_ms` to `levels`. Returns false if they may be out of date.
@@ -164,6 +171,7 @@ impl Responder {
             batch,
             secrets,
             unix_ms: self.levels.resolve_time(batch.unix_ms),
+            possible_times_ms: self.levels.resolve_time_range(batch.unix_ms),
             digest: batch.compute_digest(&version.consortium.hash),
             sum_keys: secrets.sealing_key.derive_sum_keys(&batch.labels, &tokens),
             tokens,
@@ -220,6 +228,8 @@ struct OpenedBatch<'a> {
     secrets: &'a MemberSecrets,
     /// The result of [`LevelSource::resolve_time`].
     unix_ms: u64,
+    /// The result of [`LevelSource::resolve_time_range`].
+    possible_times_ms: RangeInclusive<u64>,
     /// Computed locally: the words of two token lists under one digest would reveal levels.
     digest: [u8; 32],
     tokens: Vec<Token>,
@@ -251,6 +261,10 @@ impl OpenedBatch<'_> {
         else {
             return StandbyReply::UnknownVersion;
         };
+        // Any day could be the wrong one, so the coordinator must use another holder or omit the owner.
+        if !version.selects_one_day(&self.possible_times_ms) {
+            return StandbyReply::UnknownVersion;
+        }
         let encoded =
             version.encode_answer(&self.digest, self.unix_ms, &self.tokens, &self.sum_keys);
         match request.part {

@@ -146,7 +146,7 @@ pub enum StandbyReply {
     Hash([u8; 32]),
     /// See [`Part::Words`].
     Words(Words),
-    /// The node does not hold the version.
+    /// The node does not hold the version, or cannot tell which of its days applies.
     UnknownVersion,
 }
 

@@ -58,6 +58,9 @@ pub enum MemberMessage {
     InvalidSum,
     /// Writes and reads the member's fence.
     Fence(FenceRequest),
+    /// The Unix time in milliseconds that the sender's member has observed. `None` asks for
+    /// [`AggregatorMessage::MembersTime`].
+    ObservedTime(Option<u64>),
 }
 
 /// From an aggregator node to a member node.
@@ -88,6 +91,8 @@ pub enum AggregatorMessage {
     },
     /// Answers [`MemberMessage::Fence`].
     Fence(FenceReply),
+    /// The median of the members' [`MemberMessage::ObservedTime`], or `None` if no member has one.
+    MembersTime(Option<u64>),
 }
 
 /// Why an aggregator refuses a request.
@@ -304,7 +309,9 @@ impl MemberMessage {
             ),
             Self::Fence(request) => validate_tags(&request.new_tags),
             Self::Submit(submit) => submit.validate(),
-            Self::Ping(_) | Self::BatchReply { .. } | Self::InvalidSum => Ok(()),
+            Self::Ping(_) | Self::BatchReply { .. } | Self::InvalidSum | Self::ObservedTime(_) => {
+                Ok(())
+            }
         }
     }
 }
@@ -329,7 +336,7 @@ impl AggregatorMessage {
             ),
             Self::Fence(reply) => validate_tags(reply.tags.as_deref().unwrap_or_default()),
             Self::Batch(request) => request.validate(),
-            Self::Evaluated { .. } | Self::Rejected { .. } => Ok(()),
+            Self::Evaluated { .. } | Self::Rejected { .. } | Self::MembersTime(_) => Ok(()),
         }
     }
 }

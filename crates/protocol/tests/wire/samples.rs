@@ -474,6 +474,8 @@ pub fn list_messages() -> Vec<Message> {
     messages.extend([
         MemberMessage::Fence(request).into(),
         AggregatorMessage::Fence(reply).into(),
+        MemberMessage::ObservedTime(Some(1_800_000_000_000)).into(),
+        AggregatorMessage::MembersTime(Some(1_800_000_000_001)).into(),
     ]);
     messages.extend(manifest_messages.map(Message::from));
     messages

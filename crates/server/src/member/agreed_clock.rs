@@ -105,6 +105,8 @@ struct State {
     is_file_unreadable: bool,
     /// Whether the siblings that could have a better observation have been asked.
     has_asked_siblings: bool,
+    /// Whether the wall clocks have been compared with the running members' time.
+    has_asked_members: bool,
 }
 
 impl State {
@@ -115,7 +117,7 @@ impl State {
     fn is_usable(&self) -> bool {
         match self.observation {
             Some(last) => self.has_asked_siblings || !last.time.has_gap,
-            None => self.has_asked_siblings && !self.is_file_unreadable,
+            None => self.has_asked_siblings && self.has_asked_members && !self.is_file_unreadable,
         }
     }
 
@@ -198,6 +200,8 @@ impl AgreedClock {
         let started_at = Instant::now();
         loop {
             self.update_observation().await;
+            self.store.refresh_time();
+            self.send_observed_time();
             if let Err(error) = self.update_file().await {
                 tracing::error!(%error, "cannot save the node's observed time");
             }
@@ -211,6 +215,7 @@ impl AgreedClock {
             let wait_for_dispute = async {
                 loop {
                     tokio::time::sleep(DISPUTED_UPDATE_INTERVAL).await;
+                    self.store.refresh_time();
                     if self.is_disputed() {
                         return;
                     }
@@ -225,6 +230,7 @@ impl AgreedClock {
         let siblings = self.store.fetch_sibling_clocks().await;
         let clocks = self.read_wall_clocks();
         let (uptimes_ms, majority) = self.read_aggregator_uptimes();
+        let first_time = clocks.and_then(|clocks| self.create_first_time(clocks));
         let mut state = self.state.lock();
         let lower_bound_ms = (state.aggregator_starts).find_lower_bound(&uptimes_ms, majority);
         state.has_asked_siblings |= siblings.is_complete;
@@ -247,13 +253,14 @@ impl AgreedClock {
         if let Some(clocks) = clocks.filter(|_| siblings.is_complete) {
             state.close_inherited_gap(clocks);
         }
-        if let Some(clocks) = clocks
+        state.has_asked_members |= first_time.is_some() && siblings.is_complete;
+        if let Some((clocks, first_time)) = clocks.zip(first_time)
             && state.observation.is_none()
             && !state.is_file_unreadable
             && siblings.is_complete
-            && is_same_time(clocks.agreed_ms, clocks.local_ms)
+            && (first_time.has_gap || is_same_time(clocks.agreed_ms, clocks.local_ms))
         {
-            state.replace_observation(ObservedTime::new(clocks.agreed_ms, 0));
+            state.replace_observation(first_time);
         }
         if let Some(time) = state.get_observed_time()
             && clocks.is_some()
@@ -261,6 +268,19 @@ impl AgreedClock {
         {
             state.aggregator_starts.record_uptimes(&uptimes_ms, time);
         }
+    }
+
+    /// Returns the observation that a first start would begin, once the aggregators have relayed the members' time.
+    fn create_first_time(&self, clocks: WallClocks) -> Option<ObservedTime> {
+        let node = self.driver.lock_node();
+        let members_ms = node.compute_members_time(read_clocks().monotonic);
+        (node.has_members_time_replies())
+            .then(|| ObservedTime::start_first(clocks.agreed_ms, members_ms))
+    }
+
+    fn send_observed_time(&self) {
+        let unix_ms = (self.state.lock().get_observed_time()).map(ObservedTime::get_unix_ms);
+        (self.driver).update_node(|node| node.send_observed_time(unix_ms, read_clocks().monotonic));
     }
 
     /// Writes the observation, unless the file has the same one of less than a write interval ago.

@@ -49,6 +49,10 @@ impl LevelSource for StoredLevels {
         self.store.resolve_time(batch_unix_ms)
     }
 
+    fn resolve_time_range(&self, batch_unix_ms: u64) -> std::ops::RangeInclusive<u64> {
+        self.store.resolve_time_range(batch_unix_ms)
+    }
+
     fn look_up_levels(&self, unix_ms: u64, tokens: &[Token], levels: &mut [u8]) -> bool {
         let result = self.store.look_up_levels(unix_ms, tokens, levels);
         result

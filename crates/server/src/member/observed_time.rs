@@ -44,6 +44,17 @@ impl ObservedTime {
         }
     }
 
+    /// Starts a member's first observation. If the running members' time `members_ms` is behind the
+    /// wall clocks, either may be right, which is the doubt that a gap leaves.
+    pub fn start_first(agreed_ms: u64, members_ms: Option<u64>) -> Self {
+        let earlier_ms =
+            members_ms.filter(|&time_ms| time_ms < agreed_ms && !is_same_time(time_ms, agreed_ms));
+        Self {
+            has_gap: earlier_ms.is_some(),
+            ..Self::new(earlier_ms.unwrap_or(agreed_ms), 0)
+        }
+    }
+
     pub fn get_unix_ms(self) -> u64 {
         self.origin_unix_ms.saturating_add(self.elapsed_ms)
     }
@@ -180,6 +191,29 @@ mod tests {
         let observed = ObservedTime::new(add_days(2), 0);
         let times = observed.find_possible_times(Some(read_clocks(0, 0)));
         assert_eq!(times, Some(TRUE_MS..=add_days(2)));
+    }
+
+    #[test]
+    fn first_start_ahead_of_the_running_members_is_in_doubt_until_the_clocks_are_corrected() {
+        let read_clocks = |time_ms| {
+            Some(WallClocks {
+                agreed_ms: time_ms,
+                local_ms: time_ms,
+            })
+        };
+        let ahead_ms = TRUE_MS + DAY_MS;
+        let observed = ObservedTime::start_first(ahead_ms, Some(TRUE_MS));
+        assert_eq!(
+            observed.find_possible_times(read_clocks(ahead_ms)),
+            Some(TRUE_MS..=ahead_ms)
+        );
+        assert_eq!(observed.find_possible_times(read_clocks(TRUE_MS)), None);
+        for members_ms in [None, Some(TRUE_MS - 1_000), Some(ahead_ms)] {
+            assert_eq!(
+                ObservedTime::start_first(TRUE_MS, members_ms),
+                ObservedTime::new(TRUE_MS, 0)
+            );
+        }
     }
 
     #[test]
