@@ -28,7 +28,8 @@ omit the owner and say so. Writing only after the owner falls silent would save 
 all processes are killed at once. The syncs of `openings.json` stay: that file reveals lost decision logs after a power failure.
 
 Whether the syncs caused the losses in faults.toml is open. Without its events, for 5 s at a load average near 80, the old build had 71% verdicts
-and the new one 48%, with a generator lag of 22 and 115 ms at p99.9. That pair shows no gain, and needs repeating on a quiet machine.
+and the new one 48%, with a generator lag of 22 and 115 ms at p99.9. Two alternating pairs at 8,000 queries/s for 7 s gave 99.70% and 99.86% before, and 100% and 97.26% after
+(complete: 94% and 83%; 93% and 77%). So no run shows a gain in verdicts, and losses remain without the syncs.
 
 **Deltas.** Zstandard with the previous file as its prefix gives under 1,000 bytes for 100 members, and needs no code for each field, as a structural
 difference would. The prefix omits the signatures, which may differ between nodes. The result is verified like any file. Every node still parses,
@@ -37,10 +38,15 @@ hashes and stores the whole version, so the consortium's CPU time stays quadrati
 **Advice.** A stop is safe without a recount if every query has over k live members, the member has two live holders of each kind, and no absent
 member depends on it. A test compares that with the recount in 1,500 random states. While many members are uncovered, the cost is quadratic or more.
 
+**Starts.** An aggregator caches decrypted seeds by ciphertext. For each further version, opening them takes 0.4 ms instead of 14 with 200 members, and 2.5 instead of
+107 with 1,000. Parsing, verifying and encoding a version still take 6 and 31 ms. `assign_holders` is now linear (0.6 ms for 1,000 members), and an
+installation verifies a version once instead of twice; neither gain was measured.
+
 ## Not done
 
 - Renewing an unchanged version with a small message would show relays and holders the second of each report. Rejected on paper.
-- An aggregator decrypts all seeds again for each version at its start; a cache by ciphertext would end that. An installation verifies
-  the version twice, `assign_holders` is quadratic, and each disconnection makes a relay choose all owners' versions again.
+- Each disconnection makes a relay choose all owners' versions again.
+- The load generator is unchanged. Under `perf`, `generator_cost` offered 100,000 queries/s over HTTP/2 at 43 µs each, with a lag of 4 ms at p99.9.
+  Pure HTTP/1.1 collapsed at that rate, probably on the open-file limit, since both ends share one process. The profile is flat: no symbol has over 4%.
 - An idle member node has 58 MB and 17 threads.
 - A namespace with an MTU of 1,500 works on the test machine, but its kernel has no `netem`, so packet loss was not run.

@@ -385,9 +385,9 @@ mod tests {
         assert!(running.get_versions().get_current(1, later).is_none());
     }
 
-    /// An aggregator decrypts every member's seeds for each opened version, which dominates its start.
+    /// A start's time is linear in the length of the chain.
     #[test]
-    #[should_panic(expected = "a start decrypts the same secrets again")]
+    #[should_panic(expected = "a start opens every version")]
     fn known_issue_a_start_opens_the_secrets_of_every_version() {
         let directory = tempfile::tempdir().unwrap();
         let consortium = generate_consortium(4, 3, 2, 2, &mut rand::rng());
@@ -404,6 +404,6 @@ mod tests {
         let open_secrets = move |_: &Manifest| Ok(Some(counter.fetch_add(1, Ordering::Relaxed)));
         Manifests::load(directory.path(), None, open_secrets).unwrap();
         let call_count = call_count.load(Ordering::Relaxed);
-        assert_eq!(call_count, 1, "a start decrypts the same secrets again");
+        assert_eq!(call_count, 1, "a start opens every version");
     }
 }
