@@ -1,0 +1,66 @@
+# A spare OPRF server, and a backup node for batches
+
+The code that is not in the product yet is in [spare-requests.patch](patches/spare-requests.patch).
+
+Neither change is in the product. The first was simulated, and the second only compiles. **No test has run on either.**
+
+## A spare OPRF server
+
+A gateway asks exactly t servers, so one late server costs a margin of at least 8 ms and a second round trip.
+
+- A query's request keeps t + 1 servers on time, and finalizes the first t replies. That replaces the rule that a hedge asks two servers.
+  Reports and imports get no spare, and so now hedge with one server.
+- The spare is shed while the gateway has a congestion window, or the server is suspect or has a delay of 8 ms.
+- An overdue evaluation is an early sign of a failed aggregator, which a spare would hide. `SurplusReplies` still reports it.
+- The spare sees the same blinded elements as a hedge. Each server charges its own budget, so none pays more than the nearest do today.
+  A member that exhausts those has less left at the fourth.
+
+The simulator's `--example load`, seeds 0 to 7, scale 16, on the commit "Drop the applied patch of the member-scale changes".
+Each cell is without / with the spare. **The baseline is the patch with its spare off, which also lacks the rule of two servers.** The unchanged code did not run.
+
+| load | verdicts | worst seed | complete | p50, ms | bytes | cores |
+|---|---|---|---|---|---|---|
+| short-pauses | .99965 / .99988 | .99905 / .99905 | .9949 / .9965 | 121.9 / 121.8 | 10,221 / 10,569 | 3.3 / 3.4 |
+| noisy | .99988 / 1 | .99953 / 1 | .9963 / .9971 | 124.0 / 123.5 | 8,137 / 8,611 | 4.9 / 5.5 |
+| near-capacity | .99392 / .99900 | .99004 / .99769 | .9312 / .9730 | 137.6 / 134.9 | 8,211 / 8,570 | 11.5 / 14.1 |
+| coordinator-isolated | .98998 / **.98713** | .97876 / .96948 | .9244 / .9594 | 140.5 / 137.4 | 8,452 / 8,767 | 5.1 / 5.6 |
+
+The first two rows differ by a few simulated queries, which may be chance. An isolation lost more (262 against 204), and resubmissions on `noisy`
+rose from 1.4 to 3.0%. Neither is explained.
+
+| variant, on the same seeds | near-capacity: verdicts | cores | lost in an isolation |
+|---|---|---|---|
+| shed from 8 ms (chosen) | .99900 | 14.1 | 262 |
+| from 4 ms | .99753 | 13.7 | 262 |
+| never by delay | .99746 | 14.0 | 262 |
+| without `SurplusReplies` | .99846 | 14.1 | 248 |
+
+The limit has no monotonic effect, so expect about .998, not .999. **The delay hardly sheds anything:** at 45,000/s the spare still costs 23% more cores.
+`SurplusReplies` shows no clear gain; delete it unless more seeds show one.
+
+What remains:
+
+1. Use `CongestionController::has_spare_capacity` in place of `get_window().is_none()`, and build: the experiment's switches were removed after the last build.
+2. Add unit tests of the spare and its shedding. `late_reply_to_a_previous_attempt_does_not_exclude_a_correct_server` expects a report to hedge with two servers, and will probably fail.
+3. Compare with the unchanged code on new seeds, on the overload loads and on real processes. The cost works against the target for CPU time.
+4. Restore 0.9999 in `noisy_machines_cause_no_harmful_takeover_at_the_peak`, delete its expected failure, and update docs/protocol.md.
+
+## A member's nodes hedge among themselves
+
+The earlier prototype relayed a batch to a sibling when its injected scoring delay exceeded 6 ms. A paused node relays nothing, so that covers only
+the benchmark's stall. To save the round trip after a real pause, the sibling needs its own copy from the coordinator.
+
+In the new prototype the coordinator sends that copy, optionally only to far members and while the median delay is short. The first node sends
+`BatchAnswered` to its sibling with its reply. Without that, the sibling answers after 6 ms. By design this covers a paused, slow or killed node, and a cut
+link towards it, but neither a lost reply nor a stall of the whole member. Two answers have fresh nonces, as with the coordinator's present hedge;
+nobody has reviewed that argument.
+
+It is off unless `XP2` gives the limit of the median delay in µs. `XP3`, less 50,000, is the least excess in µs over the median response time.
+It lacks a message of its own for the copy, a charge to the hedge budget, notice to the chosen sibling instead of the first, and an answer after a decline.
+Compare it with simply asking two nodes of far members (hedge-budget.md).
+
+## Not started
+
+The curve's cost, large live requests, the responder's cost, and routing by outcome. From reading only: blinds are already computed 64 at a time, and
+servers already merge members' requests. A live request of over 64 elements counts as bulk in `Evaluate::is_bulk`, the jobs, the expiry of messages
+and the quotas, so larger groups need an explicit class on the wire. Until then a group splits into requests of 63 identifiers.
