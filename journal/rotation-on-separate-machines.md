@@ -9,21 +9,23 @@ Fewer member machines would be the limit at 50,000 queries/s. Each member's load
 **Variants.** Each is one patch by itself, compiled without link-time optimization, on code that already takes about 20% more bytes than 0.5.0. The release had its release build.
 So the CPU times do not show a patch's own gain; the unpatched code should have run too. Other tenants took 2.2 to 6.2 of the aggregators' 40 cores. No run had a violation.
 
-## The rotation
+## The rotation's patch, with its slots off
 
-[rotation.patch](patches/rotation.patch) in its first working state, alternating with 0.5.0. The stolen cores were 6.2, 4.9 and 5.2 for the release, and 3.7, 2.6 and 3.1 for the rotation.
+**These runs did not test the rotation.** Its slots start at `min_rotation_rate`, 150,000/s by default, which was noticed only afterwards. They test what else the patch changes, chiefly the deleted draw, concentration and frame interval.
+
+[rotation.patch](patches/rotation.patch) in its first working state, alternating with 0.5.0. The stolen cores were 6.2, 4.9 and 5.2 for the release, and 3.7, 2.6 and 3.1 for the patch.
 
 | queries/s | variant | verdicts in time | complete | p50, ms | CPU, µs |
 |---|---|---|---|---|---|
 | 17,000 | 0.5.0 | .9534, .9968, .9958 | .80, .97, .96 | 159, 146, 147 | 924, 886, 905 |
-| | rotation | .9951, .9981, .9980 | .89, .94, .97 | 152, 137, 135 | 1,022, 1,004, 999 |
+| | the patch | .9951, .9981, .9980 | .89, .94, .97 | 152, 137, 135 | 1,022, 1,004, 999 |
 | 50,000 | 0.5.0 | .9216, .9808, .9822 | .76, .88, .87 | 163, 159, 151 | 461, 459, 456 |
-| | rotation | .9678, .9909, .9947 | .73, .85, .89 | 162, 146, 149 | 514, 515, 498 |
+| | the patch | .9678, .9909, .9947 | .73, .85, .89 | 162, 146, 149 | 514, 515, 498 |
 
-A trial of the scripts gave the rotation .9884 at 17,000/s, with 4.3 stolen cores.
+A trial of the scripts gave the patch .9884 at 17,000/s, with 4.3 stolen cores.
 
-**The rotation does not collapse as the fixed coordinator did.** It has more verdicts in each pair, but also less stolen time in each, so no gain is shown. It shows no saving of CPU time either.
-The runs did not count batches, so they do not show that the gateways agreed on the slots.
+The patch has more verdicts in each pair, but also less stolen time in each, so no gain is shown. It shows no saving of CPU time either.
+The question stays open. The next run must set `min_rotation_rate`, and count batches to confirm that slots are in use.
 
 ## Claims and aggregator threads
 
