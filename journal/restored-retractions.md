@@ -1,7 +1,5 @@
 # Restoring retracted IDs in batches
 
-The code that is not in the product yet is in [batched-retractions.patch](patches/batched-retractions.patch).
-
 **Problem.** `restore` sent one request for each retracted or purged ID, and managed 330 a second in release 0.5.0. Tombstones are permanent, so a year's purges of the largest member would take 10 days.
 
 **Change.** `POST /v1/retraction-restores` takes 1,000 IDs. They use the import queue, so live writes do not queue behind them, and count as no import volume.

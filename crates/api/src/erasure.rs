@@ -1,4 +1,4 @@
-//! Bodies of `POST /v1/report-purges`, `POST /v1/compactions` and `POST /v1/time-confirmations`.
+//! Bodies of `POST /v1/report-purges`, `POST /v1/retraction-restores`, `POST /v1/compactions` and `POST /v1/time-confirmations`.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,21 @@ pub struct PurgeResponse {
     pub purged: u64,
     /// The `after` of the next request, or `None` at the end.
     pub next_after: Option<String>,
+}
+
+/// Body of `POST /v1/retraction-restores`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RetractionRestore {
+    /// IDs that a backup lists as retracted.
+    pub report_ids: Vec<String>,
+}
+
+/// The answer to `POST /v1/retraction-restores`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetractionRestoreReceipt {
+    /// Number of IDs in the request. All are retracted, now or before.
+    pub retracted: u64,
 }
 
 /// Body of `POST /v1/compactions`.

@@ -27,8 +27,8 @@ pub use admin::{
 };
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};
 pub use erasure::{
-    CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, TimeConfirmationReceipt,
-    TimeConfirmationRequest,
+    CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, RetractionRestore,
+    RetractionRestoreReceipt, TimeConfirmationReceipt, TimeConfirmationRequest,
 };
 pub use explanation::{PaymentReference, QueryAttempt, QueryExplanation};
 pub use fault::{Fault, FaultCause};

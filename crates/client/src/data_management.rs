@@ -3,9 +3,9 @@
 use nilhaven_api::{
     CompactionReceipt, CompactionRequest, CreatedToken, LossAcceptanceReceipt,
     LossAcceptanceRequest, PurgeRequest, PurgeResponse, ReportPage, ReportReceipt,
-    ReportSearchRequest, RescoringReceipt, RescoringRequest, Scope, TimeConfirmationReceipt,
-    TimeConfirmationRequest, TokenBackup, TokenInfo, TokenList, TokenRequest, TokenRestoreReceipt,
-    TokenSecret, parse_token_name,
+    ReportSearchRequest, RescoringReceipt, RescoringRequest, RetractionRestore,
+    RetractionRestoreReceipt, Scope, TimeConfirmationReceipt, TimeConfirmationRequest, TokenBackup,
+    TokenInfo, TokenList, TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };
 use reqwest::Method;
 
@@ -60,6 +60,15 @@ impl Client {
     pub async fn restore_retraction(&self, report_id: &str) -> Result<ReportReceipt, ClientError> {
         let request = Request::for_report_id(Method::DELETE, report_id)?;
         self.execute(request.with_parameter("restore", true)).await
+    }
+
+    /// Like [`Self::restore_retraction`], for up to 1,000 IDs.
+    pub async fn restore_retractions(
+        &self,
+        restore: &RetractionRestore,
+    ) -> Result<RetractionRestoreReceipt, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/retraction-restores").with_json(restore))
+            .await
     }
 
     /// Has a member whose store is behind start a new history from the store's present contents.

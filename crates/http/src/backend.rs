@@ -225,12 +225,17 @@ pub trait MemberBackend: NodeBackend {
         async { Ok(false) }
     }
 
-    /// Like [`Self::restore_reports`], for a retraction.
-    fn restore_retraction(
+    /// Like [`Self::restore_reports`], for retractions. An unknown ID is retracted too.
+    fn restore_retractions(
         &self,
-        report_id: &str,
-    ) -> impl Future<Output = Result<RetractOutcome, ReportError>> + Send {
-        self.retract_report(report_id)
+        report_ids: Vec<String>,
+    ) -> impl Future<Output = Result<(), ReportError>> + Send {
+        async move {
+            for report_id in report_ids {
+                self.retract_report(&report_id).await?;
+            }
+            Ok(())
+        }
     }
 
     /// Durably starts a new history if the store is behind. Returns whether it was.

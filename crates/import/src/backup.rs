@@ -12,9 +12,10 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    FieldError, HistoryState, LossAcceptanceRequest, ProblemCode, ReportOutcome, ReportRequest,
-    ReportState, Rules, ServiceLevel, TokenRestoreReceipt, ValidReport, check_identifier_count,
-    limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers, validate_report_id,
+    FieldError, HistoryState, LossAcceptanceRequest, ReportOutcome, ReportRequest, ReportState,
+    RetractionRestore, Rules, ServiceLevel, TokenRestoreReceipt, ValidReport,
+    check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
+    validate_report_id,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
@@ -35,8 +36,6 @@ pub const BACKUP_VERSION: u32 = 3;
 const FORMAT_NAME: &str = "nilhaven-backup";
 /// Exceeds the largest report: 64 identifiers of 512 bytes, each byte escaped.
 const MAX_LINE_BYTES: u64 = 256 * 1024;
-/// Retractions in flight per batch. The API has no batch route for them.
-const RETRACTION_CONCURRENCY: usize = 16;
 /// A device has up to three forms, besides a spelling that only release 0.4.0 accepted.
 const MAX_EXPORTED_IDENTIFIERS: usize = 4 * MAX_REPORT_IDENTIFIERS;
 const SUMMARY_CONFLICT_COUNT: usize = 10;
@@ -304,17 +303,13 @@ async fn restore_batch(
 ) -> Result<(Vec<(String, ReportOutcome)>, u64), ImportError> {
     let parsing = tokio::task::spawn_blocking(move || parse_entries(&lines));
     let (reports, retracted_ids, levels) = parsing.await.expect("the parser panicked")?;
-    futures::stream::iter(retracted_ids.iter().map(Ok))
-        .try_for_each_concurrent(RETRACTION_CONCURRENCY, |report_id| async move {
-            match uploader.client.restore_retraction(report_id).await {
-                // The store has recorded the retraction although it has no such report.
-                Err(error) if error.get_problem_code() == Some(ProblemCode::ReportNotFound) => {
-                    Ok(())
-                }
-                result => result.map(drop),
-            }
-        })
-        .await?;
+    let retraction_count = retracted_ids.len() as u64;
+    if retraction_count > 0 {
+        let restore = RetractionRestore {
+            report_ids: retracted_ids,
+        };
+        uploader.client.restore_retractions(&restore).await?;
+    }
     let report_ids: Vec<_> = reports
         .iter()
         .map(|report| report.report_id.clone())
@@ -323,7 +318,7 @@ async fn restore_batch(
     restore_service_levels(&uploader.client, &levels).await?;
     Ok((
         report_ids.into_iter().zip(outcomes).collect(),
-        retracted_ids.len() as u64,
+        retraction_count,
     ))
 }
 

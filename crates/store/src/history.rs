@@ -26,7 +26,7 @@ use crate::storage::schema::Progress;
 use crate::storage::state::State;
 use crate::store::Store;
 use crate::writer::{
-    commit_operations, commit_ungated_operation, take_batch, wait_for_publication,
+    BATCH_BYTES, commit_operations, commit_ungated_operation, take_batch, wait_for_publication,
 };
 
 const SWEEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -233,31 +233,32 @@ impl Store {
         outcomes.into_iter().map(convert_outcome).collect()
     }
 
-    /// Retracts a report that a backup lists as retracted, also in a store that is behind.
+    /// Retracts reports that a backup lists as retracted, also in a store that is behind.
     ///
-    /// It saves an empty report in the same entry, so that the tombstone is not that of an unknown ID.
-    pub async fn restore_retraction(&self, report_id: &str) -> Result<RetractOutcome, StoreError> {
-        validate_report_id(report_id, 0)?;
-        let report_id = report_id.to_owned();
-        let placeholder = StoredReport::create_empty(report_id.clone());
-        let operations = [
-            Operation::Save(placeholder),
-            Operation::Retract { report_id },
-        ]
-        .into_iter();
-        let outcomes = match self.check_history() {
-            Err(HistoryError::Behind) => self.write_while_behind(operations).await?,
-            _ => {
-                self.inner
-                    .live_writes
-                    .write(&self.inner.node, operations, true)
-                    .await?
-            }
-        };
-        match outcomes[..] {
-            [_, Outcome::Retract(outcome)] => Ok(outcome),
-            _ => Err(Unavailability::InvalidMessage.into()),
+    /// After an error some of them may have been retracted. Repeating the call is safe.
+    pub async fn restore_retractions(
+        &self,
+        report_ids: Vec<String>,
+    ) -> Result<Vec<RetractOutcome>, StoreError> {
+        (report_ids.iter().enumerate())
+            .try_for_each(|(position, report_id)| validate_report_id(report_id, position))?;
+        let (node, queue) = (&self.inner.node, &self.inner.imports);
+        let mut outcomes = Vec::new();
+        for batch in build_retraction_batches(report_ids) {
+            outcomes.extend(match self.check_history() {
+                Err(HistoryError::Behind) => self.write_while_behind(batch.into_iter()).await?,
+                _ => queue.write(node, batch.into_iter(), true).await?,
+            });
         }
+        let convert_outcomes = |(_, outcome)| match outcome {
+            Outcome::Retract(outcome) => Ok(outcome),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        };
+        outcomes
+            .into_iter()
+            .tuples()
+            .map(convert_outcomes)
+            .collect()
     }
 
     /// Returns the quarantines that no compaction deletes, because they may hold the only copy of a
@@ -292,6 +293,29 @@ impl Store {
             .then_some(outcomes)
             .ok_or(Unavailability::Recovering)
     }
+}
+
+/// Precedes each retraction by the save of an empty report, so that the tombstone is not that of an
+/// unknown ID. No batch exceeds [`BATCH_BYTES`], so each is one log entry and no empty report can remain.
+fn build_retraction_batches(report_ids: Vec<String>) -> Vec<Vec<Operation>> {
+    let (mut batches, mut byte_count) = (Vec::<Vec<Operation>>::new(), 0);
+    for report_id in report_ids {
+        let placeholder = StoredReport::create_empty(report_id.clone());
+        let pair = [
+            Operation::Save(placeholder),
+            Operation::Retract { report_id },
+        ];
+        let pair_bytes: usize = pair.iter().map(Operation::estimate_bytes).sum();
+        byte_count += pair_bytes;
+        match batches.last_mut() {
+            Some(batch) if byte_count <= BATCH_BYTES => batch.extend(pair),
+            _ => {
+                batches.push(pair.into());
+                byte_count = pair_bytes;
+            }
+        }
+    }
+    batches
 }
 
 /// The marker shows only that the disk is unaltered. If the node has since voted on another machine,
@@ -336,4 +360,34 @@ async fn start_history(node: &Node, generation_founder: u64) -> Result<(), Unava
     let requirement = HistoryRequirement::BehindInGeneration(generation_founder);
     commit_operations(node, Arc::new(operations), requirement, deadline).await?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::report::MAX_REPORT_ID_BYTES;
+
+    #[test]
+    fn restored_retraction_shares_a_log_entry_with_its_empty_report() {
+        for id_length in (4..=MAX_REPORT_ID_BYTES).step_by(17) {
+            let report_ids =
+                Vec::from_iter((0..1000).map(|number| format!("{number:0id_length$}")));
+            let mut retracted_ids = Vec::new();
+            for batch in build_retraction_batches(report_ids.clone()) {
+                let (entry, _) = take_batch(&mut batch.into_iter());
+                for pair in entry.chunks(2) {
+                    let [Operation::Save(report), Operation::Retract { report_id }] = pair else {
+                        panic!("id_length {id_length} gives the operations {pair:?}");
+                    };
+                    assert_eq!(report.content.report_id, *report_id);
+                    retracted_ids.push(report_id.clone());
+                }
+            }
+            assert_eq!(retracted_ids, report_ids);
+        }
+        assert_eq!(
+            build_retraction_batches(vec!["0".repeat(36); 1000]).len(),
+            1
+        );
+    }
 }

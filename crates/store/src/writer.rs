@@ -19,7 +19,7 @@ use crate::recovery::history::{HistoryError, HistoryRequirement};
 use crate::replica::Replica;
 
 /// A batch is closed once it reaches this size, about 2,700 single-identifier reports.
-const BATCH_BYTES: usize = 256 << 10;
+pub(crate) const BATCH_BYTES: usize = 256 << 10;
 /// One batch is applied while the next is replicated and a third is forwarded.
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
 const MAX_QUEUED_BYTES: usize = 16 << 20;

@@ -72,7 +72,16 @@ pub(super) fn build_paths() -> Value {
     .with_body("ServiceLevelRestore")
     .with_json(200, "Restored, or ignored.", "ServiceLevelReceipt")
     .with_problems(&[InvalidIdentifier, NotSaved]);
+    let restore_retractions = Operation::new(
+        "restoreRetractions",
+        "Retract the IDs that a backup lists as retracted, also in a store that is behind",
+    )
+    .with_scope(Scope::Report)
+    .with_body("RetractionRestore")
+    .with_json(200, "Retracted, now or before.", "RetractionRestoreReceipt")
+    .with_problems(&[NotSaved]);
     json!({
+        "/v1/retraction-restores": {"post": restore_retractions.build()},
         "/v1/service-level-restores": {"post": restore_levels.build()},
         "/v1/report-levels": {"post": change_levels.build()},
         "/v1/report-levels/{report_id}": {
@@ -99,7 +108,11 @@ pub(super) fn build_schemas() -> Value {
     });
     let restore = json!({"levels": describe_nonempty_array("ServiceLevel", MAX_BATCH_REPORTS)});
     let receipt = json!({"restored": describe_type("boolean", "Whether the store is behind.")});
+    let retractions = json!({"report_ids": describe_nonempty_array("ReportId", MAX_BATCH_REPORTS)});
+    let retracted = json!({"retracted": describe_type("integer", "Number of IDs in the request.")});
     json!({
+        "RetractionRestore": describe_request(retractions, &[]),
+        "RetractionRestoreReceipt": describe_object(retracted, &[]),
         "ServiceLevel": describe_request(service_level, &[]),
         "ServiceLevelRestore": describe_request(restore, &[]),
         "ServiceLevelReceipt": describe_object(receipt, &[]),

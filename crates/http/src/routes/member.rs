@@ -186,7 +186,15 @@ impl<B: MemberBackend> MemberRouter<B> {
                 let _permit = self.reports.acquire_batch_permit()?;
                 rescoring::restore_service_levels(&*self.backend, body).await
             }
-            (_, "/v1/service-level-restores", _) => Ok(reject_method("POST")),
+            (&Method::POST, "/v1/retraction-restores", _) => {
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Report))
+                    .await?;
+                self.reports.restore_retractions(caller, body).await
+            }
+            (_, "/v1/service-level-restores" | "/v1/retraction-restores", _) => {
+                Ok(reject_method("POST"))
+            }
             (&Method::POST, "/v1/loss-acceptances", _) => {
                 let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Admin))

@@ -1,4 +1,4 @@
-//! The `/v1/reports` routes, and `POST /v1/report-searches`.
+//! The `/v1/reports` routes, `POST /v1/report-searches` and `POST /v1/retraction-restores`.
 
 mod staging;
 
@@ -13,8 +13,8 @@ use nilhaven_api::limits::{
 use nilhaven_api::{
     Allowance, Caller, FIRST_REVISION, FieldError, ProblemCode, ReportBatchRequest,
     ReportBatchResponse, ReportOutcome, ReportPage, ReportReceipt, ReportRecord, ReportRequest,
-    ReportSearchRequest, ReportState, Rules, Scope, ValidReport, normalize_identifier,
-    validate_report_id,
+    ReportSearchRequest, ReportState, RetractionRestore, RetractionRestoreReceipt, Rules, Scope,
+    ValidReport, normalize_identifier, validate_report_id,
 };
 use percent_encoding::percent_decode_str;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -250,7 +250,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
         let is_restore = parse_flag(uri, "restore")?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
         let outcome = if is_restore {
-            self.backend.restore_retraction(&report_id).await?
+            self.backend
+                .restore_retractions(vec![report_id.clone()])
+                .await?;
+            RetractOutcome::Retracted
         } else {
             self.backend.retract_report(&report_id).await?
         };
@@ -264,6 +267,33 @@ impl<B: MemberBackend> ReportRoutes<B> {
                 Err(reject_report_id(ProblemCode::ReportNotFound, cause))
             }
         }
+    }
+
+    pub(super) async fn restore_retractions(
+        &self,
+        caller: Caller,
+        body: GuardedBody<'_, B>,
+    ) -> Result<Response, Rejection> {
+        let _permit = self.acquire_batch_permit()?;
+        let RetractionRestore { report_ids } =
+            parse_json(&body.read_all(MAX_BATCH_BODY_BYTES).await?)?;
+        let id_count = report_ids.len();
+        if !(1..=MAX_BATCH_REPORTS).contains(&id_count) {
+            let cause = format!("expected 1 to {MAX_BATCH_REPORTS} IDs, found {id_count}");
+            return Err(FieldError::new("report_ids", cause).into());
+        }
+        for (index, report_id) in report_ids.iter().enumerate() {
+            validate_report_id(report_id).map_err(|error| FieldError {
+                field: format!("report_ids[{index}]"),
+                ..error
+            })?;
+        }
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_ids, "restore of retractions requested");
+        self.backend.restore_retractions(report_ids).await?;
+        let retracted = id_count as u64;
+        Ok(create_json_response(&RetractionRestoreReceipt {
+            retracted,
+        }))
     }
 
     pub(super) async fn export_reports(

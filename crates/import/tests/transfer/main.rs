@@ -141,6 +141,16 @@ async fn retract_report(
     })
 }
 
+async fn restore_retractions(
+    State(member): State<SharedMember>,
+    Json(restore): Json<nilhaven_api::RetractionRestore>,
+) -> Json<nilhaven_api::RetractionRestoreReceipt> {
+    let retracted = restore.report_ids.len() as u64;
+    let tombstones = restore.report_ids.into_iter().map(|id| (id, None));
+    member.lock().reports.extend(tombstones);
+    Json(nilhaven_api::RetractionRestoreReceipt { retracted })
+}
+
 async fn restore_tokens(
     State(member): State<SharedMember>,
     Json(backup): Json<TokenBackup>,
@@ -235,6 +245,7 @@ async fn start_member() -> (Client, SharedMember) {
             "/v1/service-level-restores",
             post(backup_levels::restore_service_levels),
         )
+        .route("/v1/retraction-restores", post(restore_retractions))
         .route("/v1/reports/batch", post(save_batch))
         .route("/v1/staged-batches", post(staging::stage_batch))
         .route("/v1/staged-batches/commit", post(staging::commit_batches))

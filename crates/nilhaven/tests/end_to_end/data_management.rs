@@ -169,6 +169,12 @@ fn tokens_have_scopes_and_stay_revoked_on_a_rebuilt_node() {
         ("GET", "/v1/reports/case-1", "", [403, 200, 200, 403]),
         ("DELETE", "/v1/reports/case-1", "", [403, 200, 403, 403]),
         ("GET", "/v1/reports", "", [403; 4]),
+        (
+            "POST",
+            "/v1/retraction-restores",
+            "{}",
+            [403, 422, 403, 403],
+        ),
         ("POST", "/v1/report-purges", "{}", [403; 4]),
         ("POST", "/v1/compactions", "{}", [403; 4]),
         ("GET", "/v1/tokens", "", [403; 4]),
@@ -322,4 +328,30 @@ fn tokens_and_revocations_survive_empty_data_directories_and_a_restore() {
         .send_until_available("m01-0", "GET", "/v1/tokens", "")
         .json;
     assert_eq!(tokens["tokens"].as_array().unwrap().len(), 1, "{tokens}");
+}
+
+#[test]
+fn restored_retractions_are_validated_and_block_later_saves() {
+    let cluster = TestCluster::start();
+    let send =
+        |path, body: Value| cluster.send_until_available("m00-0", "POST", path, &body.to_string());
+    let restore =
+        |report_ids: &[String]| send("/v1/retraction-restores", json!({"report_ids": report_ids}));
+    let save = |report_id: &str| send("/v1/reports", build_report(report_id, &["d-1"])).json;
+    // 1,000 of these IDs need two log entries.
+    let report_ids = Vec::from_iter((0..1001).map(|number| format!("{number:0200}")));
+    for invalid_ids in [&[][..], &report_ids, &["kept".into(), String::new()]] {
+        assert_eq!(restore(invalid_ids).status, 422);
+    }
+    for _ in 0..2 {
+        assert_eq!(restore(&report_ids[..1000]).json["retracted"], 1000);
+    }
+    for (report_id, expected) in [
+        (&*report_ids[0], "retracted"),
+        (&report_ids[999], "retracted"),
+        (&report_ids[1000], "created"),
+        ("kept", "created"),
+    ] {
+        assert_eq!(save(report_id)["outcome"], expected);
+    }
 }

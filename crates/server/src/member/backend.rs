@@ -345,9 +345,10 @@ impl MemberBackend for Node {
         (self.store.restore_service_levels(levels).await).map_err(convert_write_error)
     }
 
-    async fn restore_retraction(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
+    async fn restore_retractions(&self, report_ids: Vec<String>) -> Result<(), ReportError> {
         self.select_write_path(true).await?;
-        convert_retraction(self.store.restore_retraction(report_id).await)
+        let result = self.store.restore_retractions(report_ids).await;
+        result.map(drop).map_err(convert_write_error)
     }
 
     async fn export_reports(

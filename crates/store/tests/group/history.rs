@@ -259,8 +259,11 @@ async fn restored_reports_count_once_the_loss_is_accepted_and_a_late_real_disk_i
     let outcomes = store.restore_reports(create_reports(0..2)).await.unwrap();
     assert_eq!(outcomes, [SaveOutcome::Created; 2]);
     assert_eq!(
-        store.restore_retraction("report-0").await.unwrap(),
-        RetractOutcome::Retracted
+        store
+            .restore_retractions(vec!["report-0".into()])
+            .await
+            .unwrap(),
+        [RetractOutcome::Retracted]
     );
     member.group.kill_all();
     member.group.start_stopped_nodes();
@@ -712,10 +715,16 @@ async fn retraction_can_be_repeated_after_its_restore() {
     member.replace_disks(false);
     member.wait_for_error(HistoryError::Behind).await;
     let store = member.group.get_store(0);
-    store.restore_retraction("while-behind").await.unwrap();
+    store
+        .restore_retractions(vec!["while-behind".into()])
+        .await
+        .unwrap();
     assert!(store.accept_loss(None).await.unwrap());
     member.group.wait_until_ready().await;
-    store.restore_retraction("while-current").await.unwrap();
+    store
+        .restore_retractions(vec!["while-current".into()])
+        .await
+        .unwrap();
     for report_id in ["while-behind", "while-current"] {
         let outcome = store.retract_report(report_id).await.unwrap();
         assert_eq!(outcome, RetractOutcome::AlreadyRetracted);
@@ -913,7 +922,10 @@ async fn restored_reports_are_readable_for_the_service_and_each_restore_needs_a_
 
     // The number of live reports stays the same.
     is_available.store(false, Ordering::Relaxed);
-    store.restore_retraction("report-0").await.unwrap();
+    store
+        .restore_retractions(vec!["report-0".into()])
+        .await
+        .unwrap();
     store.restore_reports(create_reports(2..3)).await.unwrap();
     assert!(store.accept_loss(None).await.is_err());
 }
