@@ -6,6 +6,9 @@ import { createElement, createOptions, formatName } from "./dom.js";
 const HINTS = {
   uk_account: "sort code, then account number",
   us_account: "routing number, then account number",
+  in_account: "IFSC, then account number",
+  br_account: "ISPB, branch, then account number with its check digit",
+  au_account: "BSB, then account number",
   phone: "with + and calling code, or set Country",
 };
 

@@ -72,6 +72,33 @@ pub enum InvalidIdentifier {
     CardLayout,
     #[error("the card number fails the Luhn checksum")]
     CardChecksum,
+    #[error("expected an 11-character IFSC, then one account number of 5 to 35 characters")]
+    IndianAccountLayout,
+    #[error(
+        "expected the bank's 8-digit ISPB (not its 3-digit code), the branch, and the account number with its check digit, separated by spaces"
+    )]
+    BrazilianAccountLayout,
+    #[error("expected a 6-digit BSB, a separator and an account number of 4 to 10 digits")]
+    AustralianAccountLayout,
+
+    #[error("a CPF has 11 digits")]
+    CpfLayout,
+    #[error("a CNPJ has 12 letters or digits, and 2 check digits")]
+    CnpjLayout,
+    #[error(
+        "the check digits do not match a CPF or CNPJ; a phone number needs + and its calling code"
+    )]
+    TaxIdChecksum,
+    #[error("an LEI has 18 letters or digits, and 2 check digits")]
+    LeiLayout,
+    #[error("the LEI fails the mod 97 checksum")]
+    LeiChecksum,
+    #[error("expected one UPI address of the form name@handle, without a dot in the handle")]
+    UpiFormat,
+    #[error(
+        "expected a Pix key: a CPF or CNPJ with its leading zeros, a phone number with +55, an email address or a random key"
+    )]
+    PixFormat,
 
     #[error("country is not an ISO 3166-1 alpha-2 code with a telephone numbering plan")]
     UnknownCountry,

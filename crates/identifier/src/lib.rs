@@ -22,6 +22,9 @@ mod e164;
 mod email;
 mod error;
 mod ip;
+mod legal_ids;
+mod national_accounts;
+mod payment_addresses;
 mod phone;
 mod placeholders;
 mod text;
@@ -79,6 +82,10 @@ impl Rules {
         if is_since_0_4 && text::has_workbook_escape(&folded) {
             return Err(InvalidIdentifier::EscapeSequence);
         }
+        let identifier_type = match identifier_type {
+            IdentifierType::Pix => payment_addresses::classify_pix_key(&folded),
+            other => other,
+        };
         let spelling = match identifier_type {
             IdentifierType::Ip if self != Self::Release0_3 => ip::strip_host_name(&folded),
             _ => &folded,
@@ -145,6 +152,7 @@ pub fn warm_up() {
     // The result is irrelevant: parsing is what initializes the metadata.
     let _ = phone::normalize_phone("020 7946 0123", Some("GB"));
     device_text::compile_patterns();
+    national_accounts::compile_patterns();
 }
 
 /// Converts `value` to its canonical form.
@@ -176,14 +184,23 @@ fn parse_value(
     if text::is_floating_point_number(value) {
         return Err(InvalidIdentifier::SpreadsheetNumber);
     }
+    let unmarked = text::strip_text_marker(value);
     match identifier_type {
-        IdentifierType::Iban => account::normalize_iban(text::strip_text_marker(value)),
-        IdentifierType::UkAccount => account::normalize_uk_account(text::strip_text_marker(value)),
-        IdentifierType::UsAccount => account::normalize_us_account(text::strip_text_marker(value)),
-        IdentifierType::Card => account::normalize_card(text::strip_text_marker(value)),
-        IdentifierType::Phone => phone::normalize_phone(text::strip_text_marker(value), country),
+        IdentifierType::Iban => account::normalize_iban(unmarked),
+        IdentifierType::UkAccount => account::normalize_uk_account(unmarked),
+        IdentifierType::UsAccount => account::normalize_us_account(unmarked),
+        IdentifierType::Card => account::normalize_card(unmarked),
+        IdentifierType::Phone => phone::normalize_phone(unmarked, country),
         IdentifierType::Email => email::normalize_email(value),
         IdentifierType::Device => device::normalize_device(value),
-        IdentifierType::Ip => ip::normalize_ip(text::strip_text_marker(value)),
+        IdentifierType::Ip => ip::normalize_ip(unmarked),
+        IdentifierType::Cpf => legal_ids::normalize_cpf(unmarked),
+        IdentifierType::Cnpj => legal_ids::normalize_cnpj(unmarked),
+        IdentifierType::Lei => legal_ids::normalize_lei(unmarked),
+        IdentifierType::Upi => payment_addresses::normalize_upi(unmarked),
+        IdentifierType::Pix => payment_addresses::normalize_random_pix_key(unmarked),
+        IdentifierType::InAccount => national_accounts::normalize_indian_account(unmarked),
+        IdentifierType::BrAccount => national_accounts::normalize_brazilian_account(unmarked),
+        IdentifierType::AuAccount => national_accounts::normalize_australian_account(unmarked),
     }
 }

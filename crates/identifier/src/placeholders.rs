@@ -28,7 +28,7 @@ pub(crate) fn check_not_shared(identifier: &NormalizedIdentifier) -> Result<(), 
         IdentifierType::Ip if value.starts_with("192.0.0.") || value.starts_with("2002:") => {
             return Err(InvalidIdentifier::IpNotGlobal);
         }
-        IdentifierType::Ip | IdentifierType::UsAccount | IdentifierType::Card => false,
+        _ => false,
     };
     if is_placeholder {
         return Err(InvalidIdentifier::Placeholder);

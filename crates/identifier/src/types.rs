@@ -25,11 +25,27 @@ pub enum IdentifierType {
     Device = 7,
     /// IPv4 or IPv6 address.
     Ip = 8,
+    /// Brazilian tax ID of a person.
+    Cpf = 9,
+    /// Brazilian tax ID of a company.
+    Cnpj = 10,
+    /// Legal entity identifier.
+    Lei = 11,
+    /// UPI address.
+    Upi = 12,
+    /// Pix key. Only a random key keeps this type.
+    Pix = 13,
+    /// Indian IFSC, then account number.
+    InAccount = 14,
+    /// Brazilian ISPB, branch and account number.
+    BrAccount = 15,
+    /// Australian BSB, then account number.
+    AuAccount = 16,
 }
 
 impl IdentifierType {
     /// Every type, in discriminant order.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 16] = [
         Self::Iban,
         Self::UkAccount,
         Self::UsAccount,
@@ -38,6 +54,14 @@ impl IdentifierType {
         Self::Email,
         Self::Device,
         Self::Ip,
+        Self::Cpf,
+        Self::Cnpj,
+        Self::Lei,
+        Self::Upi,
+        Self::Pix,
+        Self::InAccount,
+        Self::BrAccount,
+        Self::AuAccount,
     ];
 
     /// Returns the name used in the HTTP API.
@@ -51,6 +75,14 @@ impl IdentifierType {
             Self::Email => "email",
             Self::Device => "device",
             Self::Ip => "ip",
+            Self::Cpf => "cpf",
+            Self::Cnpj => "cnpj",
+            Self::Lei => "lei",
+            Self::Upi => "upi",
+            Self::Pix => "pix",
+            Self::InAccount => "in_account",
+            Self::BrAccount => "br_account",
+            Self::AuAccount => "au_account",
         }
     }
 
@@ -68,7 +100,7 @@ impl fmt::Display for IdentifierType {
 /// A name that is not an [`IdentifierType`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "unknown identifier type; expected iban, uk_account, us_account, card, phone, email, device or ip"
+    "unknown identifier type; expected iban, uk_account, us_account, card, phone, email, device, ip, cpf, cnpj, lei, upi, pix, in_account, br_account or au_account"
 )]
 pub struct UnknownIdentifierType;
 

@@ -8,7 +8,22 @@ from typing import Any, Literal, get_args
 from uuid import UUID
 
 IdentifierType = Literal[
-    "iban", "uk_account", "us_account", "card", "phone", "email", "device", "ip"
+    "iban",
+    "uk_account",
+    "us_account",
+    "card",
+    "phone",
+    "email",
+    "device",
+    "ip",
+    "cpf",
+    "cnpj",
+    "lei",
+    "upi",
+    "pix",
+    "in_account",
+    "br_account",
+    "au_account",
 ]
 Category = Literal[
     "mule_account",

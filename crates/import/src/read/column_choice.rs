@@ -33,7 +33,7 @@ static COUNTERPARTY_NAME: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 static BANK_CODE_NAME: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"(?i)sort.?code|routing"));
+    LazyLock::new(|| compile_pattern(r"(?i)sort.?code|routing|ifsc|bsb"));
 static PHONE_NAME: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"(?i)phone|mobil|msisdn|caller|\bt[eé]l"));
 static DEVICE_NAME: LazyLock<Regex> = LazyLock::new(|| {
@@ -113,8 +113,17 @@ impl ColumnSamples {
             .and_then(|(_, values)| values.first())
             .or(options.country.as_ref())
             .map(String::as_str);
+        let has_other_identifiers = (self.0.keys())
+            .filter_map(|name| resolve_column(name, mappings))
+            .any(|field| field.has_identifier() && !is_formerly_ignored(field));
         for (name, field, values) in list_columns() {
             let Some(field) = field else { continue };
+            // Reading it unasked could flag a victim in a file that was imported without it before.
+            if is_formerly_ignored(field) && has_other_identifiers {
+                return Err(format!(
+                    "beside other identifiers, the column {name:?} is read only on request; pass --column {field}={name:?} to report it, or --column ignore={name:?}"
+                ));
+            }
             let is_device = field == Field::Identifier(IdentifierType::Device);
             let has_descriptions =
                 is_device && options.device_pattern.is_none() && has_device_descriptions(values);
@@ -171,11 +180,17 @@ impl ColumnSamples {
 }
 
 fn is_account(field: Field) -> bool {
-    use IdentifierType::{Iban, UkAccount, UsAccount};
+    use IdentifierType::{AuAccount, BrAccount, Iban, InAccount, UkAccount, UsAccount};
     matches!(
         field,
-        Field::Identifier(Iban | UkAccount | UsAccount) | Field::AccountNumber
+        Field::Identifier(Iban | UkAccount | UsAccount | InAccount | BrAccount | AuAccount)
+            | Field::AccountNumber
     )
+}
+
+/// Returns whether releases before 0.6.0 ignored a column with the name of `field`.
+fn is_formerly_ignored(field: Field) -> bool {
+    matches!(field, Field::Identifier(identifier_type) if identifier_type > IdentifierType::Ip)
 }
 
 /// `--column iban=Payee` replaces the column `IBAN`, but not the holder's `Account Number`.
@@ -266,7 +281,7 @@ fn has_device_descriptions(values: &[String]) -> bool {
 /// Returns whether `text`, in the column `name`, is the kind of value that `field` has. Content
 /// decides wherever the type has a checksum or a syntax, so the name may be in any language.
 fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) -> bool {
-    use IdentifierType::{Card, Device, Iban, Phone, UkAccount, UsAccount};
+    use IdentifierType::{Card, Device, Phone, Pix, UkAccount, UsAccount};
     let is_valid = |identifier_type| normalize(identifier_type, text, country).is_ok();
     let has_name = |pattern: &Regex| pattern.is_match(name) && !ATTRIBUTE_NAME.is_match(name);
     let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
@@ -275,8 +290,9 @@ fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) 
         && !DATE.is_match(text);
     let has_separator = digit_count < text.len();
     match field {
-        Field::Identifier(Iban | UkAccount | UsAccount) | Field::AccountNumber => {
-            is_valid(Iban)
+        _ if is_account(field) => {
+            is_iban(text)
+                || matches!(field, Field::Identifier(own_type) if is_formerly_ignored(field) && is_valid(own_type))
                 || is_number
                     && has_separator
                     && !ATTRIBUTE_NAME.is_match(name)
@@ -286,7 +302,7 @@ fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) 
                     && !has_name(&PHONE_NAME)
                     && !is_key_name(name)
         }
-        Field::SortCode | Field::RoutingNumber => digit_count > 0 && has_name(&BANK_CODE_NAME),
+        _ if field.is_bank_code() => digit_count > 0 && has_name(&BANK_CODE_NAME),
         // An IMEI has 15 digits and a Luhn checksum too.
         Field::Identifier(Card) => {
             is_valid(Card)
@@ -300,6 +316,8 @@ fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) 
                         && !ATTRIBUTE_NAME.is_match(name)
                         && is_valid(Phone))
         }
+        // Any email address, tax ID or UUID is valid as a key.
+        Field::Identifier(Pix) => name.to_lowercase().contains("pix") && is_valid(Pix),
         Field::Identifier(Device) => has_name(&DEVICE_NAME) && is_long_device_id(text),
         Field::Identifier(identifier_type) => {
             let is_version = identifier_type == IdentifierType::Ip && ATTRIBUTE_NAME.is_match(name);

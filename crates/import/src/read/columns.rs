@@ -37,7 +37,11 @@ pub enum Field {
     SortCode,
     /// With [`Self::AccountNumber`], a `us_account`.
     RoutingNumber,
-    /// The second part of a `uk_account` or `us_account`.
+    /// With [`Self::AccountNumber`], an `in_account`.
+    Ifsc,
+    /// With [`Self::AccountNumber`], an `au_account`.
+    Bsb,
+    /// The part of an account after its bank code.
     AccountNumber,
     /// An identifier of a fixed type. Several columns may have the same type.
     Identifier(IdentifierType),
@@ -60,6 +64,8 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     ("identifier_role", Field::Role),
     ("sort_code", Field::SortCode),
     ("routing_number", Field::RoutingNumber),
+    ("ifsc", Field::Ifsc),
+    ("bsb", Field::Bsb),
     ("account_number", Field::AccountNumber),
     ("iban", Field::Identifier(IdentifierType::Iban)),
     ("uk_account", Field::Identifier(IdentifierType::UkAccount)),
@@ -69,6 +75,17 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     ("email", Field::Identifier(IdentifierType::Email)),
     ("device", Field::Identifier(IdentifierType::Device)),
     ("ip", Field::Identifier(IdentifierType::Ip)),
+    ("cpf", Field::Identifier(IdentifierType::Cpf)),
+    ("cnpj", Field::Identifier(IdentifierType::Cnpj)),
+    ("lei", Field::Identifier(IdentifierType::Lei)),
+    ("upi", Field::Identifier(IdentifierType::Upi)),
+    ("pix", Field::Identifier(IdentifierType::Pix)),
+    ("in_account", Field::Identifier(IdentifierType::InAccount)),
+    ("br_account", Field::Identifier(IdentifierType::BrAccount)),
+    ("au_account", Field::Identifier(IdentifierType::AuAccount)),
+    ("ifsc_code", Field::Ifsc),
+    ("upi_id", Field::Identifier(IdentifierType::Upi)),
+    ("pix_key", Field::Identifier(IdentifierType::Pix)),
     ("identifier_type", Field::Type),
     ("identifier_value", Field::Value),
     ("identifier", Field::Value),
@@ -77,6 +94,14 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     ("email_address", Field::Identifier(IdentifierType::Email)),
     ("device_id", Field::Identifier(IdentifierType::Device)),
     ("ip_address", Field::Identifier(IdentifierType::Ip)),
+];
+
+/// Each bank code, the type of its accounts, and its number of characters.
+pub(super) const BANK_CODES: [(Field, IdentifierType, usize); 4] = [
+    (Field::SortCode, IdentifierType::UkAccount, 6),
+    (Field::RoutingNumber, IdentifierType::UsAccount, 9),
+    (Field::Ifsc, IdentifierType::InAccount, 11),
+    (Field::Bsb, IdentifierType::AuAccount, 6),
 ];
 
 /// Compares only letters and digits, in either case: `Report ID` equals `report_id`.
@@ -111,7 +136,12 @@ impl Field {
 
     /// Returns whether the column has an identifier, or any part of one.
     pub(super) fn has_identifier_part(self) -> bool {
-        self.has_identifier() || matches!(self, Self::SortCode | Self::RoutingNumber)
+        self.has_identifier() || self.is_bank_code()
+    }
+
+    /// Returns whether the column has the part of an account before [`Self::AccountNumber`].
+    pub(super) fn is_bank_code(self) -> bool {
+        BANK_CODES.iter().any(|(field, ..)| *field == self)
     }
 }
 
@@ -233,7 +263,7 @@ pub(super) fn check_header(
     }
     let has_field = |field| fields.contains(&field);
     let has_identifier = fields.iter().any(|field| field.has_identifier());
-    let has_bank_code = has_field(Field::SortCode) || has_field(Field::RoutingNumber);
+    let has_bank_code = fields.iter().any(|field| field.is_bank_code());
     let cause = if !has_identifier {
         "no identifier column; pass --column value=NAME, or a type such as --column iban=NAME"
     } else if has_field(Field::Value)
@@ -242,7 +272,7 @@ pub(super) fn check_header(
     {
         "no type column for value; pass --column type=NAME or --type"
     } else if has_field(Field::AccountNumber) != has_bank_code {
-        "account_number and either sort_code or routing_number are required together; map the other or pass --column ignore=NAME"
+        "account_number and either sort_code or routing_number (or ifsc or bsb) are required together; map the other or pass --column ignore=NAME"
     } else if !has_field(Field::Category) && options.category.is_none() {
         "no category column; pass --column category=NAME or --category"
     } else if !has_field(Field::ConfirmedAt) && options.confirmed_at.is_none() {

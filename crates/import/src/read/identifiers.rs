@@ -9,6 +9,7 @@ use nilhaven_identifier::{
 
 use super::{
     Field, ReadOptions,
+    columns::BANK_CODES,
     convert::{Cell, REBUILD_ADVICE, RowValues},
     device_descriptions::is_device_description,
     device_format::is_serialized_value,
@@ -70,12 +71,10 @@ impl RowValues {
                     text.into(),
                 )
             }
-            Field::SortCode | Field::RoutingNumber | Field::AccountNumber => {
-                match self.join_account(field)? {
-                    Some((identifier_type, account)) => (identifier_type, account.into()),
-                    None => return Ok(()),
-                }
-            }
+            _ if field.has_identifier_part() => match self.join_account(field)? {
+                Some((identifier_type, account)) => (identifier_type, account.into()),
+                None => return Ok(()),
+            },
             _ => return Ok(()),
         };
         let country = self
@@ -150,20 +149,25 @@ impl RowValues {
         };
         let account =
             get_part(Field::AccountNumber).ok_or("account_number: the value is missing")?;
-        let (identifier_type, bank_field, digit_count, bank_code) =
-            match (get_part(Field::SortCode), get_part(Field::RoutingNumber)) {
-                (Some(code), None) => (IdentifierType::UkAccount, Field::SortCode, 6, code),
-                (None, Some(code)) => (IdentifierType::UsAccount, Field::RoutingNumber, 9, code),
-                _ => {
-                    return Err(
-                        "account_number: expected either sort_code or routing_number".into(),
-                    );
-                }
-            };
-        if bank_code.chars().filter(|c| c.is_numeric()).count() != digit_count {
-            return Err(format!(
-                "{bank_field}: expected {digit_count} digits; a spreadsheet may have removed leading zeros"
-            ));
+        let mut bank_codes = (BANK_CODES.iter())
+            .filter_map(|entry @ (bank_field, ..)| Some((*entry, get_part(*bank_field)?)));
+        let (Some(((bank_field, identifier_type, length), bank_code)), None) =
+            (bank_codes.next(), bank_codes.next())
+        else {
+            return Err(
+                "account_number: expected either sort_code or routing_number (or ifsc or bsb)"
+                    .into(),
+            );
+        };
+        let has_letters = bank_field == Field::Ifsc;
+        let is_counted = |c: &char| c.is_numeric() || has_letters && c.is_alphabetic();
+        if bank_code.chars().filter(is_counted).count() != length {
+            return Err(match has_letters {
+                true => format!("{bank_field}: expected {length} characters"),
+                false => format!(
+                    "{bank_field}: expected {length} digits; a spreadsheet may have removed leading zeros"
+                ),
+            });
         }
         Ok((field == Field::AccountNumber)
             .then(|| (identifier_type, format!("{bank_code} {account}"))))

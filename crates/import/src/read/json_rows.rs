@@ -274,8 +274,8 @@ impl ObjectMapper<'_> {
 }
 
 fn is_part_of_identifier(field: Field) -> bool {
-    use Field::{Country, Role, RoutingNumber, SortCode, Type};
-    field.has_identifier() || matches!(field, Type | Country | Role | SortCode | RoutingNumber)
+    use Field::{Country, Role, Type};
+    field.has_identifier_part() || matches!(field, Type | Country | Role)
 }
 
 fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Result<(), String> {

@@ -17,7 +17,8 @@ use crate::output::print_result;
 #[derive(clap::Args)]
 pub struct IdentifierArgs {
     /// Identifiers, such as iban:GB82WEST12345698765432. The types are iban, uk_account,
-    /// us_account, card, phone, email, device and ip.
+    /// us_account, card, phone, email, device, ip, cpf, cnpj, lei, upi, pix, in_account,
+    /// br_account and au_account.
     #[arg(required = true, value_name = "TYPE:VALUE")]
     identifiers: Vec<String>,
     /// Country of phone numbers in national format, such as GB.

@@ -113,6 +113,7 @@ impl IdentifierKey {
                 number >> 16,
                 number & 0xffff
             ),
+            other => unreachable!("TYPE_MIX has no {other}"),
         }
         .expect("writing to a String cannot fail");
     }

@@ -16,6 +16,14 @@ public record IdentifierType(String name) {
     public static final IdentifierType EMAIL = new IdentifierType("email");
     public static final IdentifierType DEVICE = new IdentifierType("device");
     public static final IdentifierType IP = new IdentifierType("ip");
+    public static final IdentifierType CPF = new IdentifierType("cpf");
+    public static final IdentifierType CNPJ = new IdentifierType("cnpj");
+    public static final IdentifierType LEI = new IdentifierType("lei");
+    public static final IdentifierType UPI = new IdentifierType("upi");
+    public static final IdentifierType PIX = new IdentifierType("pix");
+    public static final IdentifierType IN_ACCOUNT = new IdentifierType("in_account");
+    public static final IdentifierType BR_ACCOUNT = new IdentifierType("br_account");
+    public static final IdentifierType AU_ACCOUNT = new IdentifierType("au_account");
 
     public IdentifierType {
         Objects.requireNonNull(name, "name");
