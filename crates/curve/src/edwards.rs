@@ -30,7 +30,8 @@ pub struct Extended<F> {
     pub t: F,
 }
 
-/// The result of an addition or a doubling, with x = e / g and y = h / f.
+/// The result of an addition or a doubling, with x = e / g and y = h / f. The four are valid only
+/// as factors.
 #[derive(Clone, Copy)]
 pub struct Completed<F> {
     pub e: F,
@@ -71,18 +72,18 @@ impl<F: Field> Completed<F> {
         // With the loop inside the call, the compiler copies each product before it is squared.
         for _ in 0..count {
             out_of_line!(F, {
-                let y = self.g.mul_unreduced(&self.h).reduce();
-                let x = self.e.mul_unreduced(&self.f).reduce();
-                let z = self.f.mul_unreduced(&self.g).reduce();
-                let sum = x.add(&y).reduce();
-                let b = y.square_unreduced();
-                let a = x.square_unreduced();
+                let y = self.g.mul_unreduced(&self.h);
+                let x = self.e.mul_unreduced(&self.f);
+                let z = self.f.mul_unreduced(&self.g).reduce_to_factor();
+                let sum = x.add(&y).reduce_to_factor();
+                let b = y.reduce_to_factor().square_unreduced();
+                let a = x.reduce_to_factor().square_unreduced();
                 let (g, h) = (a.sub(&b), a.add(&b));
-                (self.g, self.h) = (g.reduce(), h.reduce());
+                (self.g, self.h) = (g.reduce_to_factor(), h.reduce_to_factor());
                 let c = z.square_and_double();
                 let sum_squared = sum.square_unreduced();
-                self.e = h.sub(&sum_squared).reduce();
-                self.f = c.add(&g).reduce();
+                self.e = h.sub(&sum_squared).reduce_to_factor();
+                self.f = c.add(&g).reduce_to_factor();
             })
         }
     }
@@ -97,6 +98,17 @@ impl<F: Field> Completed<F> {
                 t: self.e.mul_unreduced(&self.h).reduce(),
             }
         )
+    }
+
+    /// Like [`Self::compute_extended`] for [`Extended::add_niels`] only: X, Y and Z are unreduced.
+    #[inline(always)]
+    pub fn compute_unreduced(&self) -> Extended<F> {
+        Extended {
+            y: self.g.mul_unreduced(&self.h),
+            x: self.e.mul_unreduced(&self.f),
+            z: self.f.mul_unreduced(&self.g),
+            t: self.e.mul_unreduced(&self.h).reduce_to_factor(),
+        }
     }
 
     #[inline(always)]
@@ -163,28 +175,28 @@ impl<F: Field> Extended<F> {
 
     #[inline(always)]
     pub fn add(&self, other: &Cached<F>) -> Completed<F> {
-        self.add_niels(&other.niels, &self.z.mul_unreduced(&other.z))
+        out_of_line!(
+            F,
+            self.add_niels(&other.niels, &self.z.mul_unreduced(&other.z))
+        )
     }
 
     /// Adds `other`, given the product of both points' Z.
     #[inline(always)]
     pub fn add_niels(&self, other: &Niels<F>, z_product: &F) -> Completed<F> {
-        out_of_line!(F, self.add_niels_inline(other, z_product))
-    }
-
-    /// [`Self::add_niels`] without a call, whose result the caller would have to copy.
-    #[inline(always)]
-    pub fn add_niels_inline(&self, other: &Niels<F>, z_product: &F) -> Completed<F> {
-        let (difference, sum) = (self.y.sub(&self.x).reduce(), self.y.add(&self.x).reduce());
+        let (difference, sum) = (
+            self.y.sub(&self.x).reduce_to_factor(),
+            self.y.add(&self.x).reduce_to_factor(),
+        );
         let c = self.t.mul_unreduced(&other.t_times_2d);
         let a = difference.mul_unreduced(&other.y_minus_x);
         let b = sum.mul_unreduced(&other.y_plus_x);
         let d = z_product.add(z_product);
         Completed {
-            f: d.sub(&c).reduce(),
-            g: d.add(&c).reduce(),
-            h: b.add(&a).reduce(),
-            e: b.sub(&a).reduce(),
+            f: d.sub(&c).reduce_to_factor(),
+            g: d.add(&c).reduce_to_factor(),
+            h: b.add(&a).reduce_to_factor(),
+            e: b.sub(&a).reduce_to_factor(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use curve25519_dalek::Scalar;
 
-use crate::edwards::{Extended, Niels, Point};
+use crate::edwards::{Completed, Extended, Niels, Point};
 use crate::field::Field;
 use crate::field::exponentiation::invert_all;
 use crate::vector::{MAX_LANE_COUNT, Words};
@@ -90,7 +90,7 @@ pub fn multiply_base<F: Field>(table: &BaseTable, scalars: &[Scalar]) -> Vec<Poi
                     row[lane] = digits.get_window(index);
                 }
             }
-            let mut product = Extended::<F>::load(&[]);
+            let mut product = Completed::<F>::identity();
             for (window, row) in table.0.iter().zip(&values) {
                 let (index, is_negative) = Digits::split_sign(Words::load(row));
                 let mut entry = Niels {
@@ -99,9 +99,12 @@ pub fn multiply_base<F: Field>(table: &BaseTable, scalars: &[Scalar]) -> Vec<Poi
                     t_times_2d: look_up_coordinate(&window.0[2], index),
                 };
                 entry.negate_lanes(is_negative);
-                product = product.add_niels(&entry, &product.z).compute_extended();
+                out_of_line!(F, {
+                    let extended = product.compute_unreduced();
+                    product = extended.add_niels(&entry, &extended.z);
+                });
             }
-            product.store(chunk.len(), &mut products);
+            product.compute_extended().store(chunk.len(), &mut products);
         }
         products
     })

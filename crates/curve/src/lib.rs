@@ -4,7 +4,7 @@
 //!
 //! | backend | lanes | field elements |
 //! |---|---|---|
-//! | `avx512-ifma` | 8 | five 51-bit integers |
+//! | `avx512-ifma` | 8 | five 52-bit integers |
 //! | `avx2-fma` | 4 | six floating-point numbers |
 //! | `portable` | 1 | `fiat-crypto` |
 //!

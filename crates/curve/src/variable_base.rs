@@ -5,6 +5,7 @@ use zeroize::Zeroizing;
 
 use crate::edwards::{Cached, Completed, Extended, Niels, Point, add_points};
 use crate::field::Field;
+use crate::field::constants::ONE;
 use crate::vector::{MAX_LANE_COUNT, Words};
 
 const WINDOW_WIDTH: usize = 4;
@@ -62,11 +63,11 @@ impl<F: Field> WindowTable<F> {
     #[inline(always)]
     fn add_entry(&self, windows: F::Words, sum: &mut Completed<F>) {
         out_of_line!(F, {
-            let extended = sum.compute_extended();
             // When the selection is inlined, the compiler copies the entries to the stack.
             let entry = out_of_line!(F, self.select_entry(windows));
-            let z_product = extended.z.mul_unreduced(&entry.z);
-            *sum = extended.add_niels_inline(&entry.niels, &z_product);
+            let extended = sum.compute_unreduced();
+            let z_product = extended.z.reduce_to_factor().mul_unreduced(&entry.z);
+            *sum = extended.add_niels(&entry.niels, &z_product);
         })
     }
 
@@ -107,6 +108,7 @@ pub fn multiply_points<F: Field>(points: &[Point], scalar: &Scalar) -> Vec<Point
         FULL_WINDOW_COUNT * WINDOW_WIDTH + 1,
     )[0];
     out_of_line!(F, {
+        let one = F::splat(ONE);
         let mut products = Vec::with_capacity(points.len());
         for chunk in points.chunks(F::Words::LANE_COUNT) {
             let point = Extended::<F>::load(chunk);
@@ -116,7 +118,7 @@ pub fn multiply_points<F: Field>(points: &[Point], scalar: &Scalar) -> Vec<Point
             let mut product = point.add(&table.0[ENTRY_COUNT - 1]);
             let is_negative = F::Words::splat(digits.get_window(FULL_WINDOW_COUNT))
                 .compare_equal(Words::splat(0));
-            product.e = product.e.select(is_negative, &product.e.neg());
+            product.e = product.e.mul(&one.select(is_negative, &one.neg()));
             for index in (0..FULL_WINDOW_COUNT).rev() {
                 table.add_entry(Words::splat(digits.get_window(index)), &mut product);
                 if index > 0 {

@@ -14,7 +14,7 @@ fn square_and_multiply<F: Field, const N: usize>(
         let mut powers = *bases;
         for _ in 0..squaring_count {
             for power in &mut powers {
-                *power = power.square_unreduced().reduce();
+                *power = power.square_unreduced().reduce_to_factor();
             }
         }
         for index in 0..N {

@@ -1,7 +1,7 @@
-//! Five unsigned limbs in radix 2^51, multiplied with 52-bit integer instructions.
+//! Five unsigned limbs in radix 2^52, multiplied with 52-bit integer instructions.
 
 use super::Field;
-use super::limbs::{get_bit_mask, get_modulus_limb, pack_canonical, unpack_limbs};
+use super::limbs::{get_bit_mask, get_modulus_limb, get_width, pack_canonical, unpack_limbs};
 use crate::vector::IfmaWords;
 
 /// A subtraction adds p shifted by this many bits, so that no limb becomes negative.
@@ -11,21 +11,31 @@ const SUBTRACTION_BIAS_SHIFT: usize = 10;
 pub struct IfmaField<W>([W; 5]);
 
 impl<W: IfmaWords> IfmaField<W> {
-    /// Folds the ten columns of a product into five, by 2^255 = 19.
+    /// Folds the ten columns of a product into five, by 2^260 = 608. The last column needs no high
+    /// product, because the last limb of a reduced element is about 2^47 at most.
     #[inline(always)]
-    fn fold_columns(columns: [W; 10]) -> Self {
-        let mut limbs = [W::splat(0); 5];
-        unroll!(index in 0..5 {
-            limbs[index] = columns[index].add(columns[index + 5].multiply_by_19());
+    fn fold_columns(mut columns: [W; 10]) -> Self {
+        let factor = W::splat(19 << 5);
+        unroll!(index in 0..4 {
+            columns[index + 6] = columns[index + 6].add(columns[index + 5].shr(52));
+            let remainder = columns[index + 5].ignore_high_bits();
+            columns[index] = columns[index].add_low_product(remainder, factor);
+            columns[index + 1] = columns[index + 1].add_high_product(remainder, factor);
         });
-        Self(limbs)
+        let last = columns[4].add_product(columns[9], factor);
+        Self([columns[0], columns[1], columns[2], columns[3], last])
     }
-}
 
-#[inline(always)]
-fn double_columns<W: IfmaWords>(columns: &mut [W; 10]) {
-    for column in columns {
-        *column = column.add(*column);
+    /// Adds each limb's carry to the next limb. Only the last limb's carry is also removed.
+    #[inline(always)]
+    fn add_carries(self) -> [W; 5] {
+        let mut limbs = self.0;
+        limbs[0] = limbs[0].add_product(limbs[4].shr(get_width::<5>(4)), W::splat(19));
+        limbs[4] = limbs[4].and(W::splat(get_bit_mask::<5>(4)));
+        unroll!(index in 0..4 {
+            limbs[index + 1] = limbs[index + 1].add(limbs[index].shr(52));
+        });
+        limbs
     }
 }
 
@@ -61,51 +71,46 @@ impl<W: IfmaWords> Field for IfmaField<W> {
         Self(limbs)
     }
 
-    // The high half of a product starts at bit 52, so it counts twice in the next column.
     #[inline(always)]
     fn mul_unreduced(&self, other: &Self) -> Self {
         let mut columns = [W::splat(0); 10];
         unroll!(i in 0..5 { unroll!(j in 0..5 {
-            columns[i + j + 1] = columns[i + j + 1].add_high_product(self.0[i], other.0[j]);
-        })});
-        double_columns(&mut columns);
-        unroll!(i in 0..5 { unroll!(j in 0..5 {
             columns[i + j] = columns[i + j].add_low_product(self.0[i], other.0[j]);
+            columns[i + j + 1] = columns[i + j + 1].add_high_product(self.0[i], other.0[j]);
         })});
         Self::fold_columns(columns)
     }
 
-    // Adds the terms that count four times, then those that count twice, then the rest.
+    // Adds the terms that count twice, and then the rest.
     #[inline(always)]
     fn square_unreduced(&self) -> Self {
         let (limbs, mut columns) = (self.0, [W::splat(0); 10]);
         unroll!(i in 0..5 { unroll!(j in 0..i {
+            columns[i + j] = columns[i + j].add_low_product(limbs[i], limbs[j]);
             columns[i + j + 1] = columns[i + j + 1].add_high_product(limbs[i], limbs[j]);
         })});
-        double_columns(&mut columns);
         unroll!(i in 0..5 {
-            columns[2 * i + 1] = columns[2 * i + 1].add_high_product(limbs[i], limbs[i]);
-            unroll!(j in 0..i {
-                columns[i + j] = columns[i + j].add_low_product(limbs[i], limbs[j]);
-            });
-        });
-        double_columns(&mut columns);
-        unroll!(i in 0..5 {
-            columns[2 * i] = columns[2 * i].add_low_product(limbs[i], limbs[i]);
+            let (low, high) = (columns[2 * i], columns[2 * i + 1]);
+            columns[2 * i] = low.add(low).add_low_product(limbs[i], limbs[i]);
+            columns[2 * i + 1] = high.add(high).add_high_product(limbs[i], limbs[i]);
         });
         Self::fold_columns(columns)
     }
 
     #[inline(always)]
     fn reduce(self) -> Self {
-        let mut limbs = self.0;
-        unroll!(index in 0..5 {
-            let remainder = self.0[index].and(W::splat(get_bit_mask::<5>(index)));
-            let carry = self.0[(index + 4) % 5].shr(51);
-            limbs[index] = match index {
-                0 => remainder.add_low_product(carry, W::splat(19)),
-                _ => remainder.add(carry),
-            };
+        let mut limbs = self.add_carries();
+        unroll!(index in 0..4 {
+            limbs[index] = limbs[index].and(W::splat(get_bit_mask::<5>(index)));
+        });
+        Self(limbs)
+    }
+
+    #[inline(always)]
+    fn reduce_to_factor(self) -> Self {
+        let mut limbs = self.add_carries();
+        unroll!(index in 0..4 {
+            limbs[index] = limbs[index].ignore_high_bits();
         });
         Self(limbs)
     }

@@ -1,10 +1,15 @@
-//! Conversion between 64-bit words and N unsigned limbs, where limb i starts at bit ceil(255 i / N).
+//! Conversion between 64-bit words and N unsigned limbs.
 
 use crate::vector::Words;
 
+/// Returns the first bit of limb `index`. Five limbs have 52 bits each, except for the last, and
+/// others share the 255 bits evenly.
 #[inline(always)]
 const fn get_offset<const N: usize>(index: usize) -> usize {
-    (255 * index).div_ceil(N)
+    match N {
+        5 => 255 * (index / N) + 52 * (index % N),
+        _ => (255 * index).div_ceil(N),
+    }
 }
 
 /// Returns the number of bits of limb `index`, which repeats with period N.

@@ -48,6 +48,12 @@ pub trait Field: Copy {
     /// Returns `other` in the lanes of `mask`, and `self` in the rest.
     fn select(&self, mask: Self::Words, other: &Self) -> Self;
 
+    /// Like [`reduce`](Self::reduce) but faster. The result is valid only as a factor.
+    #[inline(always)]
+    fn reduce_to_factor(self) -> Self {
+        self.reduce()
+    }
+
     /// Returns twice the square, unreduced.
     #[inline(always)]
     fn square_and_double(&self) -> Self {

@@ -33,11 +33,15 @@ fn list_edge_values() -> Vec<BigUint> {
     for power in (0..256).map(compute_power_of_two) {
         values.extend([&power - 1u8, power]);
     }
-    for limb_count in [5usize, 6] {
+    for offsets in [
+        &[0, 52, 104, 156, 208, 255][..],
+        &[0, 43, 85, 128, 170, 213, 255],
+    ] {
+        let limb_count = offsets.len() - 1;
         for choices in 0..1 << (2 * limb_count) {
             let limbs = (0..limb_count).map(|index| {
-                let [unit, next_unit] = [index, index + 1]
-                    .map(|index| compute_power_of_two((255 * index).div_ceil(limb_count)));
+                let [unit, next_unit] =
+                    [index, index + 1].map(|index| compute_power_of_two(offsets[index]));
                 match choices >> (2 * index) & 3 {
                     0 => BigUint::ZERO,
                     1 => next_unit / 2u8 - unit * 20u8,

@@ -55,6 +55,5 @@ impl IfmaWords for __m512i {
     define_intrinsic_methods! {
         fn add_low_product(self, left: Self, right: Self) -> Self { _mm512_madd52lo_epu64(self, left, right) }
         fn add_high_product(self, left: Self, right: Self) -> Self { _mm512_madd52hi_epu64(self, left, right) }
-        fn multiply_by_19(self) -> Self { _mm512_mullo_epi64(self, Self::splat(19)) }
     }
 }

@@ -92,8 +92,19 @@ pub trait IfmaWords: Words {
     fn add_low_product(self, left: Self, right: Self) -> Self;
     /// Adds the high 52 bits of `left * right`.
     fn add_high_product(self, left: Self, right: Self) -> Self;
-    /// Multiplies all 64 bits.
-    fn multiply_by_19(self) -> Self;
+
+    /// Adds `left * right`, which must be below 2^52.
+    #[inline(always)]
+    fn add_product(self, left: Self, right: Self) -> Self {
+        self.add_low_product(left, right)
+    }
+
+    /// Returns the low 52 bits, for use only as a factor. It takes no instruction, because the
+    /// multiplications read no other bits.
+    #[inline(always)]
+    fn ignore_high_bits(self) -> Self {
+        self
+    }
 }
 
 /// One `f64` in each lane.

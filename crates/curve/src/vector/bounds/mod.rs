@@ -21,13 +21,30 @@ use crate::{edwards, fixed_base, ristretto, uncompressed, variable_base};
 struct WordBounds {
     min: u64,
     max: u64,
+    /// Whether the bounds are those of the low 52 bits only, so that the word is valid only as a factor.
+    has_ignored_bits: bool,
 }
 
 const ANY_WORD: WordBounds = WordBounds::from_max(u64::MAX);
 
 impl WordBounds {
     const fn from_max(max: u64) -> Self {
-        Self { min: 0, max }
+        Self::from_range(0, max)
+    }
+
+    const fn from_range(min: u64, max: u64) -> Self {
+        Self {
+            min,
+            max,
+            has_ignored_bits: false,
+        }
+    }
+
+    fn assert_all_bits_valid(self, other: Self) {
+        assert!(
+            !self.has_ignored_bits && !other.has_ignored_bits,
+            "a term has ignored bits"
+        );
     }
 
     fn compute_max_product(self, other: Self) -> u128 {
@@ -47,10 +64,7 @@ impl Words for WordBounds {
     }
 
     fn splat(value: u64) -> Self {
-        Self {
-            min: value,
-            max: value,
-        }
+        Self::from_range(value, value)
     }
 
     fn load(_: &[u64; MAX_LANE_COUNT]) -> Self {
@@ -62,25 +76,21 @@ impl Words for WordBounds {
     }
 
     fn add(self, other: Self) -> Self {
+        self.assert_all_bits_valid(other);
         let max = self
             .max
             .checked_add(other.max)
             .expect("a sum exceeds 64 bits");
-        Self {
-            min: self.min + other.min,
-            max,
-        }
+        Self::from_range(self.min + other.min, max)
     }
 
     fn sub(self, other: Self) -> Self {
+        self.assert_all_bits_valid(other);
         let min = self
             .min
             .checked_sub(other.max)
             .expect("a difference is negative");
-        Self {
-            min,
-            max: self.max - other.min,
-        }
+        Self::from_range(min, self.max - other.min)
     }
 
     fn and(self, other: Self) -> Self {
@@ -100,6 +110,7 @@ impl Words for WordBounds {
     }
 
     fn shr(self, bit_count: usize) -> Self {
+        self.assert_all_bits_valid(self);
         Self::from_max(u64::MAX >> bit_count)
     }
 
@@ -111,6 +122,7 @@ impl Words for WordBounds {
         Self {
             min: self.min.min(other.min),
             max: self.max.max(other.max),
+            has_ignored_bits: self.has_ignored_bits || other.has_ignored_bits,
         }
     }
 
@@ -132,8 +144,19 @@ impl IfmaWords for WordBounds {
         ))
     }
 
-    fn multiply_by_19(self) -> Self {
-        Self::from_max(self.max.checked_mul(19).expect("a product exceeds 64 bits"))
+    fn add_product(self, left: Self, right: Self) -> Self {
+        assert!(
+            left.compute_max_product(right) < 1 << 52,
+            "a product exceeds 52 bits"
+        );
+        self.add_low_product(left, right)
+    }
+
+    fn ignore_high_bits(self) -> Self {
+        Self {
+            has_ignored_bits: true,
+            ..Self::from_max((1 << 52) - 1)
+        }
     }
 }
 
@@ -212,10 +235,7 @@ impl Floats for FloatBounds {
 
     fn to_bits(self) -> WordBounds {
         let Self { min, max, .. } = Self::from_rounded(self.min, self.max);
-        WordBounds {
-            min: min.to_bits(),
-            max: max.to_bits(),
-        }
+        WordBounds::from_range(min.to_bits(), max.to_bits())
     }
 
     fn add(self, other: Self) -> Self {
@@ -298,6 +318,13 @@ fn missing_reduction_is_detected() {
     IfmaField::from_words([ANY_WORD; 4])
         .square_unreduced()
         .square();
+}
+
+#[test]
+#[should_panic(expected = "a term has ignored bits")]
+fn factor_used_as_a_term_is_detected() {
+    let value = IfmaField::from_words([ANY_WORD; 4]);
+    value.add(&value.reduce_to_factor());
 }
 
 /// A doubling multiplies two sums of 3 terms.
