@@ -32,19 +32,12 @@ impl<F: Field> WindowTable<F> {
         Self(entries)
     }
 
-    /// Computes P3 ± P2 ± P1 ± P0, where Pi is vector i of `points`, or the identity past their end.
-    /// Bit i of a window is then the sign of Pi.
+    /// Computes P3 ± P2 ± P1 ± P0 for the four `terms`. Bit i of a window is then the sign of Pi.
     #[inline(always)]
-    fn from_signed_sums(points: &[Point]) -> Self {
-        let get_chunk = |index| {
-            points
-                .chunks(F::Words::LANE_COUNT)
-                .nth(index)
-                .unwrap_or_default()
-        };
-        let mut sums = [Extended::<F>::load(get_chunk(WINDOW_WIDTH - 1)); ENTRY_COUNT];
+    fn from_signed_sums(terms: &[Extended<F>; WINDOW_WIDTH]) -> Self {
+        let mut sums = [terms[WINDOW_WIDTH - 1]; ENTRY_COUNT];
         for bit in 0..WINDOW_WIDTH - 1 {
-            let addend = Extended::<F>::load(get_chunk(bit)).compute_cached();
+            let addend = terms[bit].compute_cached();
             let mut negated = addend;
             negated.niels.negate_lanes(Words::splat(u64::MAX));
             for index in 0..1 << bit {
@@ -131,16 +124,56 @@ pub fn multiply_points<F: Field>(points: &[Point], scalar: &Scalar) -> Vec<Point
     })
 }
 
-/// Returns windows whose bit i is bit `bit` of vector i of `weights`.
-#[inline(always)]
-fn extract_windows<W: Words>(weights: &[u64], bit: usize) -> W {
-    let mut windows = W::splat(0);
-    for index in 0..WINDOW_WIDTH {
-        let lanes = weights[index * W::LANE_COUNT..].first_chunk();
-        let vector = W::load(lanes.expect("weights is padded to a full group"));
-        windows = windows.or(vector.shr(bit).and(W::splat(1)).shl(index));
+/// Up to four vectors of a weighted sum, which share one table.
+struct WeightedGroup<F: Field> {
+    table: WindowTable<F>,
+    /// The weights of each vector, and zeros after the last.
+    weights: Zeroizing<[[u64; MAX_LANE_COUNT]; WINDOW_WIDTH]>,
+    /// How many bits of each weight one window has: 4 for one vector, 2 for two, and otherwise 1.
+    stride: usize,
+}
+
+impl<F: Field> WeightedGroup<F> {
+    #[inline(always)]
+    fn new(points: &[Point], weights: &[u64]) -> Self {
+        let lane_count = F::Words::LANE_COUNT;
+        let stride = WINDOW_WIDTH / points.len().div_ceil(lane_count);
+        let mut vectors = points.chunks(lane_count);
+        let mut terms = [Extended::<F>::load(vectors.next().unwrap_or_default()); WINDOW_WIDTH];
+        let table = if stride == WINDOW_WIDTH {
+            WindowTable::from_odd_multiples(&terms[0])
+        } else {
+            for index in 1..WINDOW_WIDTH {
+                terms[index] = match index % stride {
+                    0 => Extended::load(vectors.next().unwrap_or_default()),
+                    _ => terms[index - 1].double().compute_extended(),
+                };
+            }
+            WindowTable::from_signed_sums(&terms)
+        };
+        let mut weight_vectors = Zeroizing::new([[0; MAX_LANE_COUNT]; WINDOW_WIDTH]);
+        for (vector, chunk) in weight_vectors.iter_mut().zip(weights.chunks(lane_count)) {
+            vector[..chunk.len()].copy_from_slice(chunk);
+        }
+        Self {
+            table,
+            weights: weight_vectors,
+            stride,
+        }
     }
-    windows
+
+    /// Returns the windows that consist of `stride` bits of each weight, from `first_bit` upwards.
+    #[inline(always)]
+    fn extract_windows(&self, first_bit: usize) -> F::Words {
+        let mut windows = F::Words::splat(0);
+        for index in 0..WINDOW_WIDTH / self.stride {
+            let bits = F::Words::load(&self.weights[index])
+                .shr(first_bit)
+                .and(Words::splat((1 << self.stride) - 1));
+            windows = windows.or(bits.shl(index * self.stride));
+        }
+        windows
+    }
 }
 
 pub fn compute_weighted_sum<F: Field>(points: &[Point], weights: &[u64]) -> Point {
@@ -150,25 +183,30 @@ pub fn compute_weighted_sum<F: Field>(points: &[Point], weights: &[u64]) -> Poin
         "points and weights differ in length"
     );
     let lane_count = F::Words::LANE_COUNT;
-    let padded_weights = Zeroizing::new([weights, &[0; WINDOW_WIDTH * MAX_LANE_COUNT]].concat());
     let mut lane_sums = Vec::with_capacity(lane_count);
     out_of_line!(F, {
         let group_size = WINDOW_WIDTH * lane_count;
-        let mut tables = Vec::with_capacity(points.len().div_ceil(group_size));
-        for group in points.chunks(group_size) {
-            tables.push(WindowTable::<F>::from_signed_sums(group));
+        let mut groups = Vec::with_capacity(points.len().div_ceil(group_size));
+        for (points, weights) in points.chunks(group_size).zip(weights.chunks(group_size)) {
+            groups.push(WeightedGroup::<F>::new(points, weights));
         }
+        // Only the last group can be short, so the first has the smallest stride.
+        let stride = groups.first().map_or(WINDOW_WIDTH, |group| group.stride);
         let mut total = Completed::identity();
-        for bit in (0..u64::BITS as usize).rev() {
-            for (group_index, table) in tables.iter().enumerate() {
-                let windows = extract_windows(&padded_weights[group_index * group_size..], bit);
-                table.add_entry(windows, &mut total);
+        for bit in (0..u64::BITS as usize).step_by(stride).rev() {
+            for group in groups.iter().filter(|group| bit % group.stride == 0) {
+                group
+                    .table
+                    .add_entry(group.extract_windows(bit), &mut total);
             }
             if bit > 0 {
-                total.double_repeatedly(1);
+                total.double_repeatedly(stride);
             }
         }
-        total.compute_extended().store(lane_count, &mut lane_sums);
+        let used_lane_count = points.len().next_power_of_two().min(lane_count);
+        total
+            .compute_extended()
+            .store(used_lane_count, &mut lane_sums);
     });
     while lane_sums.len() > 1 {
         let (left, right) = lane_sums.split_at(lane_sums.len() / 2);

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 fn check_batches(check: impl Fn(Backend, &[Point], &[RistrettoPoint], &mut StdRng)) {
     for backend in Backend::list_supported() {
         let rng = &mut StdRng::seed_from_u64(1);
-        for length in (0..=25).chain([500]) {
+        for length in (0..=25).chain([33, 41, 500]) {
             let inputs: Vec<[u8; 64]> = (0..length)
                 .map(|_| match rng.random_range(0..16) {
                     0 => [0; 64],
