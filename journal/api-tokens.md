@@ -66,6 +66,24 @@ partition from siblings that are down, and in that case it is all that serves th
 | no limit in a group of three, where a revocation needs every node | chosen. A revocation that is not in effect on three nodes now gets 503; before, it was acknowledged after the request timeout |
 | in a larger group, refuse an hour after the last confirmation | chosen. Load balancers move on, and an operator has time to react to the store's alert |
 
+## Expiry
+
+| clock | result |
+|---|---|
+| the node's wall clock | rejected: a clock that is behind admits an expired token |
+| the latest of all clocks | rejected: one clock that is ahead gives 401, after which clients try no other node |
+| a revocation that the leader commits at the expiry time | rejected: queries are served without a leader, and a wrong clock would revoke for good |
+| the store's range of possible times (`agreed-time.md`) | chosen: valid before the range, 401 after it, and 503 within it |
+
+The expiry times follow the records in the table's row, so a row of 0.5.0 still decodes.
+
+## A restore that leaves no admin
+
+The rule that keeps the last `admin` token also applied to revocations from a backup or a node's file, so `config` stayed valid once the fence had
+revoked the backup's other `admin` tokens. Those revocations now bypass the rule, and `restore` names the remedy, `http.recovery_token`. A warning alone
+was rejected: the operator revoked `config` because it had leaked or was shared. Revoking it whenever the fence has its tag from an earlier history was
+rejected too, because a member without a backup needs it.
+
 ## Limits
 
 If every node directory is old or lost, only the backup is left, and it lacks later revocations. A node that is cut off

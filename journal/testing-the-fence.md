@@ -17,7 +17,7 @@ that mark is permanent and replicated, and a member that has lost every disk nee
 |---|---|---|
 | The only node returns to a directory from before a revocation, and is behind. | `config` is valid, and a named token is not. | both valid |
 | The same, while no aggregator runs. | The named token lists tokens, and reads reports with `unverified=true`. | not run |
-| A backup has `config` revoked, and its only `admin` token was revoked later. It is restored on empty disks. | `config` stays valid as the last `admin` token, and `restore` does not say so. This is a known issue. | the named token was valid again |
+| A backup has `config` revoked, and its only `admin` token was revoked later. It is restored on empty disks. | `config` stays valid as the last `admin` token, and `restore` does not say so. It is [fixed](api-tokens.md#a-restore-that-leaves-no-admin). | the named token was valid again |
 | A restore while committee 1 is down. | The reports count, but `restore` retries for 2 minutes, and then fails and says that they do not. This is a known issue. | success within 3 s |
 | The paused only node of a replaced member resumes after the new node has revoked a token. | It ran one query with the token, and gave 401 after 0.4 s. | not run |
 

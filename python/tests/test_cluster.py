@@ -206,6 +206,13 @@ def test_a_token_is_created_with_scopes_and_revoked(cluster):
     assert TokenInfo("payments", ("query",), revoked=True) in admin.list_tokens()
 
 
+def test_a_token_is_listed_with_its_expiry_time(cluster):
+    admin = connect(cluster, 1)
+    expires_at = CONFIRMED_AT.replace(year=2200)
+    admin.create_token("temporary", ["read"], expires_at=expires_at)
+    assert TokenInfo("temporary", ("read",), False, expires_at) in admin.list_tokens()
+
+
 def test_requests_fail_over_from_a_paused_node(cluster):
     client = connect(cluster, 3)
     device = Identifier("device", "failover")

@@ -19,6 +19,7 @@ mod rescoring;
 mod revision;
 mod staging;
 mod status;
+mod time_range;
 mod token;
 
 pub use admin::{
@@ -61,6 +62,7 @@ pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, Status, StoreState, TrafficSample,
     TrafficWindow,
 };
+pub use time_range::TimeRange;
 pub use token::{
     CONFIG_TOKEN_NAME, Caller, CreatedToken, Credential, HashedToken, RECOVERY_TOKEN_NAME, Scope,
     ScopeSet, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenList, TokenName,

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use arrayvec::ArrayString;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::FieldError;
@@ -160,6 +161,9 @@ pub struct TokenRequest {
     /// A secret that the client generated, which makes a retry safe. Otherwise the node generates it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token: Option<TokenSecret>,
+    /// When the token stops working, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
 }
 
 /// The answer to `POST /v1/tokens`.
@@ -171,6 +175,9 @@ pub struct CreatedToken {
     pub scopes: Vec<Scope>,
     /// The secret. Nodes keep only its hash.
     pub token: TokenSecret,
+    /// When the token stops working, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
 }
 
 /// A token without its secret.
@@ -182,6 +189,9 @@ pub struct TokenInfo {
     pub scopes: Vec<Scope>,
     /// Whether the token is revoked, which is permanent.
     pub revoked: bool,
+    /// When the token stops working, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
 }
 
 /// The answer to `GET /v1/tokens`.
@@ -204,6 +214,9 @@ pub struct HashedToken {
     /// The BLAKE3 hash of the secret, or zeros for [`CONFIG_TOKEN_NAME`]. In JSON it is hexadecimal.
     #[serde(with = "hex")]
     pub hash: [u8; 32],
+    /// When the token stops working, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
 }
 
 /// The answer to `GET /v1/token-backup`, and the body of `POST /v1/token-backup`.
@@ -223,8 +236,11 @@ pub struct TokenRestoreReceipt {
     pub same_owner: bool,
     /// The names of the tokens that work at the member.
     pub active: Vec<String>,
-    /// The names of the tokens that the member has revoked, or whose name has another secret there.
+    /// The names of the tokens that the member has revoked, that have expired, or whose name has another secret there.
     pub rejected: Vec<String>,
+    /// The names of all of the member's valid tokens with the scope `admin`, `config` included.
+    #[serde(default)]
+    pub admin_tokens: Vec<String>,
 }
 
 /// Why the tokens are unchanged. The order of the variants is part of the store's wire format.
@@ -243,8 +259,11 @@ pub enum TokenError {
     #[error("no token has this name")]
     NotFound,
     /// The revocation would leave no token that can create others.
-    #[error("this is the last token with the scope admin; create another one first")]
+    #[error("this is the last valid token with the scope admin; create another one first")]
     LastAdmin,
+    /// The new token's expiry time has passed.
+    #[error("this time has passed")]
+    Expired,
 }
 
 /// The holder of a valid token.

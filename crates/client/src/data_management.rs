@@ -102,11 +102,21 @@ impl Client {
         scopes: &[Scope],
         secret: TokenSecret,
     ) -> Result<CreatedToken, ClientError> {
-        let token = TokenRequest {
+        self.create_token_from(TokenRequest {
             name: name.to_owned(),
             scopes: scopes.to_vec(),
             token: Some(secret),
-        };
+            expires_at: None,
+        })
+        .await
+    }
+
+    /// Like [`Self::create_token_with_secret`], with an optional expiry time. It generates a missing secret.
+    pub async fn create_token_from(
+        &self,
+        mut token: TokenRequest,
+    ) -> Result<CreatedToken, ClientError> {
+        token.token.get_or_insert_with(TokenSecret::generate);
         self.execute(Request::new(Method::POST, "v1/tokens").with_json(&token))
             .await
     }

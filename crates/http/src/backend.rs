@@ -280,11 +280,12 @@ pub trait MemberBackend: NodeBackend {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
-    /// Durably creates the token with which `secret` identifies `holder`.
+    /// Durably creates the token with which `secret` identifies `holder`, until `expires_at_ms`.
     fn create_token(
         &self,
         _holder: Caller,
         _secret: &TokenSecret,
+        _expires_at_ms: Option<i64>,
     ) -> impl Future<Output = Result<Result<TokenInfo, TokenError>, ReportError>> + Send {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }

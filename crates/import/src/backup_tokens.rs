@@ -4,8 +4,8 @@ use nilhaven_api::{CONFIG_TOKEN_NAME, TokenBackup, TokenRestoreReceipt};
 use nilhaven_client::{Client, ClientError};
 use serde::{Deserialize, Serialize};
 
-/// Exceeds 4,096 tokens of at most 240 bytes each.
-pub(crate) const MAX_TOKEN_LINE_BYTES: u64 = 1 << 20;
+/// Exceeds 4,096 tokens of at most 290 bytes each.
+pub(crate) const MAX_TOKEN_LINE_BYTES: u64 = 2 << 20;
 
 /// The second line of a backup with API tokens.
 #[derive(Serialize, Deserialize)]

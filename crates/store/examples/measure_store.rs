@@ -467,7 +467,7 @@ async fn measure_tokens(token_count: u64) {
             scopes: ScopeSet::new(&[Scope::Query]),
         };
         store
-            .create_api_token(holder, secret)
+            .create_api_token(holder, secret, Some(4_000_000_000_000))
             .await
             .unwrap()
             .unwrap();

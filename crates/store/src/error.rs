@@ -139,6 +139,11 @@ pub enum Unavailability {
         /// The number of that node.
         node: u8,
     },
+    /// A token may have expired, at a time that the present may have. It is never sent to a peer.
+    #[error(
+        "the token may have expired, because this node's time is in doubt; use a token without `expires_at`, and see `nilhaven status`"
+    )]
+    UncertainTokenExpiry,
 }
 
 /// The node holds no freshness lease, so its index may lack acknowledged reports.

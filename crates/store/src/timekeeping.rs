@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use nilhaven_api::TimeRange;
 use nilhaven_scoring::ScorerSettings;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
@@ -111,6 +112,17 @@ impl Store {
             select_batch_time(batch_unix_ms, boot_time_ms.saturating_add_signed(offset_ms))
         });
         earliest_ms..=latest_ms
+    }
+
+    /// Returns the times that the present may have, as of the last reading of the time sources.
+    pub fn get_time_range(&self) -> TimeRange {
+        let offsets_ms = *self.inner.node.expiry_check.possible_offsets_ms.read();
+        offsets_ms.map_or(TimeRange::UNKNOWN, |offsets_ms| {
+            let boot_time_ms = get_boot_time_ms();
+            let [earliest_ms, latest_ms] =
+                offsets_ms.map(|offset_ms| offset_ms.saturating_add_unsigned(boot_time_ms));
+            TimeRange::between(earliest_ms, latest_ms)
+        })
     }
 
     /// Reads the time sources for [`Self::resolve_time`]. The store itself reads them only with each

@@ -235,15 +235,25 @@ class AsyncClient:
         return await self._execute(request)
 
     async def create_token(
-        self, name: str, scopes: Sequence[Scope], secret: str | None = None
+        self,
+        name: str,
+        scopes: Sequence[Scope],
+        secret: str | None = None,
+        *,
+        expires_at: datetime | None = None,
     ) -> str:
         """Create an API token and return its secret, which cannot be read again.
 
         To repeat the call after an `UnavailableError`, pass the same `secret` each time: `nh_` and
-        48 random hexadecimal digits.
+        48 random hexadecimal digits. The token stops working at `expires_at`.
         """
         secret = secret or f"nh_{secrets.token_hex(24)}"
-        body = {"name": name, "scopes": list(scopes), "token": secret}
+        body = {
+            "name": name,
+            "scopes": list(scopes),
+            "token": secret,
+            "expires_at": encode_time("expires_at", expires_at),
+        }
         request = Request("POST", "/v1/tokens", lambda created: str(created["token"]), body)
         return await self._execute(request)
 

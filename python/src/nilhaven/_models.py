@@ -155,6 +155,7 @@ class TokenInfo:
     name: str
     scopes: tuple[Scope, ...]
     revoked: bool
+    expires_at: datetime | None = None
 
 
 # The reports of a page, and the `after` of the next one.
@@ -229,7 +230,8 @@ def decode_report_page(page: JsonObject) -> ReportPage:
 
 
 def decode_token_info(token: JsonObject) -> TokenInfo:
-    return TokenInfo(token["name"], tuple(token["scopes"]), token["revoked"])
+    expires_at = decode_time(token["expires_at"]) if token.get("expires_at") else None
+    return TokenInfo(token["name"], tuple(token["scopes"]), token["revoked"], expires_at)
 
 
 def decode_outcome(receipt: JsonObject) -> ReportOutcome:

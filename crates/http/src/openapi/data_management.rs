@@ -190,10 +190,17 @@ pub(super) fn build_schemas() -> Value {
     let scopes = json!({"type": "array", "minItems": 1, "items": describe_enum(&Scope::ALL)});
     let secret = json!({"type": "string", "pattern": TokenSecret::PATTERN});
     let revoked = describe_type("boolean", "A revocation is permanent.");
-    let token_request =
-        json!({"name": name, "scopes": scopes, "token": allow_null(secret.clone())});
+    let expiry =
+        describe_timestamp("When the token stops working. Without it, the token does not expire.");
+    let token_request = json!({
+        "name": name, "scopes": scopes, "token": allow_null(secret.clone()),
+        "expires_at": allow_null(expiry.clone()),
+    });
     let hash = json!({"type": "string", "pattern": "^[0-9a-fA-F]{64}$"});
-    let hashed_token = json!({"name": name, "scopes": scopes, "revoked": revoked, "hash": hash});
+    let hashed_token = json!({
+        "name": name, "scopes": scopes, "revoked": revoked, "hash": hash,
+        "expires_at": allow_null(expiry.clone()),
+    });
     let token_backup = json!({
         "owner": describe_type("string", "Identifies the member and its consortium."),
         "tokens": {"type": "array", "maxItems": MAX_TOKENS, "items": reference_schema("HashedToken")},
@@ -202,6 +209,7 @@ pub(super) fn build_schemas() -> Value {
         "same_owner": describe_type("boolean", "If false, no token has changed."),
         "active": describe_array("TokenName"),
         "rejected": describe_array("TokenName"),
+        "admin_tokens": describe_array("TokenName"),
     });
     let loss_acceptance = json!({
         "generation_id": {
@@ -233,12 +241,12 @@ pub(super) fn build_schemas() -> Value {
             "type": "string", "pattern": "^[A-Za-z0-9][A-Za-z0-9._-]*$",
             "maxLength": MAX_TOKEN_NAME_BYTES,
         },
-        "TokenRequest": describe_request(token_request, &["token"]),
+        "TokenRequest": describe_request(token_request, &["token", "expires_at"]),
         "CreatedToken":
-            describe_object(json!({"name": name, "scopes": scopes, "token": secret}), &[]),
+            describe_object(json!({"name": name, "scopes": scopes, "token": secret, "expires_at": expiry}), &["expires_at"]),
         "TokenInfo":
-            describe_object(json!({"name": name, "scopes": scopes, "revoked": revoked}), &[]),
-        "HashedToken": describe_request(hashed_token, &[]),
+            describe_object(json!({"name": name, "scopes": scopes, "revoked": revoked, "expires_at": expiry}), &["expires_at"]),
+        "HashedToken": describe_request(hashed_token, &["expires_at"]),
         "TokenBackup": describe_request(token_backup, &[]),
         "TokenRestoreReceipt": describe_object(token_receipt, &[]),
         "TokenList": describe_object(json!({"tokens": describe_array("TokenInfo")}), &[]),

@@ -180,7 +180,7 @@ impl<B: NodeBackend> Authorizer<B> {
             (Ok(Some(caller)), _) => Ok(caller),
             (Ok(None), _) => Err(Rejection::new(
                 ProblemCode::Unauthorized,
-                "Authorization: the bearer token is revoked, or is neither a named token nor this node's api_token",
+                "Authorization: the bearer token is revoked or expired, or is neither a named token nor this node's api_token",
             )),
             (Err(cause), _) => {
                 let code = match access {

@@ -30,12 +30,16 @@ pub(super) async fn create_token(
     }
     let (name, scopes) = (holder.name, holder.scopes.to_vec());
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, ?scopes, "token creation requested");
-    backend.create_token(holder, &token).await??;
+    let expires_at_ms = request.expires_at.map(jiff::Timestamp::as_millisecond);
+    let created = backend
+        .create_token(holder, &token, expires_at_ms)
+        .await??;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, ?scopes, "token created");
     let mut response = create_json_response(&CreatedToken {
         name: request.name,
         scopes,
         token,
+        expires_at: created.expires_at,
     });
     *response.status_mut() = StatusCode::CREATED;
     Ok(response)
@@ -91,6 +95,7 @@ pub(super) async fn restore_tokens(
 impl From<TokenError> for Rejection {
     fn from(error: TokenError) -> Self {
         let code = match error {
+            TokenError::Expired => return FieldError::new("expires_at", error.to_string()).into(),
             TokenError::NotFound => ProblemCode::TokenNotFound,
             _ => ProblemCode::TokenConflict,
         };

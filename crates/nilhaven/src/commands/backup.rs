@@ -103,9 +103,16 @@ fn format_tokens(receipt: &TokenRestoreReceipt) -> String {
         return "\nAPI tokens: not restored, because the backup is of another member or consortium"
             .to_owned();
     }
-    let mut text = format!("\nactive API tokens: {}", receipt.active.join(", "));
+    let admins = match receipt.admin_tokens.is_empty() {
+        true => "none; set http.recovery_token on one node, restart it, and create one".to_owned(),
+        false => receipt.admin_tokens.join(", "),
+    };
+    let mut text = format!(
+        "\nvalid API tokens with the scope admin: {admins}\nactive API tokens: {}",
+        receipt.active.join(", ")
+    );
     if !receipt.rejected.is_empty() {
-        text += "\nAPI tokens that the member has revoked or replaced: ";
+        text += "\nAPI tokens that have expired, or that the member has revoked or replaced: ";
         text += &receipt.rejected.join(", ");
     }
     text

@@ -1,8 +1,10 @@
 //! `nilhaven token`: creates, lists and revokes a member's API tokens.
 
 use anyhow::Context;
-use nilhaven_client::api::{CreatedToken, Scope, TokenInfo, TokenSecret};
+use jiff::{Span, Timestamp, tz::TimeZone};
+use nilhaven_client::api::{CreatedToken, Scope, TokenInfo, TokenRequest, TokenSecret};
 
+use super::report::parse_time;
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::print_result;
 
@@ -27,6 +29,12 @@ enum Action {
         /// Repeat it, or separate scopes with commas.
         #[arg(long, required = true, value_delimiter = ',', value_parser = parse_scope)]
         scope: Vec<Scope>,
+        /// The date or time at which the token stops working.
+        #[arg(long, value_name = "TIME", value_parser = parse_time)]
+        expires_at: Option<Timestamp>,
+        /// The same as a lifetime from now, such as 90d or 8h.
+        #[arg(long, value_name = "DURATION", value_parser = parse_lifetime, conflicts_with = "expires_at")]
+        expires_in: Option<Timestamp>,
     },
     /// List the tokens, without their secrets.
     List,
@@ -41,16 +49,34 @@ fn parse_scope(text: &str) -> anyhow::Result<Scope> {
         .context("expected query, read, submit, report or admin")
 }
 
+/// Returns the end of the lifetime `text` that starts now.
+pub fn parse_lifetime(text: &str) -> anyhow::Result<Timestamp> {
+    let span = text.parse::<Span>().ok().filter(|span| span.is_positive());
+    let span = span.context("expected a positive duration such as 90d, 8h or 30m")?;
+    Ok((Timestamp::now()
+        .to_zoned_datetime(TimeZone::UTC)
+        .checked_add(span)?)
+    .timestamp())
+}
+
 pub fn run_token(args: TokenArgs) -> anyhow::Result<()> {
     let client = args.connection.create_client()?;
     block_on(async {
         match args.action {
-            Action::Create { name, scope } => {
-                let token = TokenSecret::generate();
-                match client
-                    .create_token_with_secret(&name, &scope, token.clone())
-                    .await
-                {
+            Action::Create {
+                name,
+                scope,
+                expires_at,
+                expires_in,
+            } => {
+                let (token, expires_at) = (TokenSecret::generate(), expires_at.or(expires_in));
+                let request = TokenRequest {
+                    name: name.clone(),
+                    scopes: scope.clone(),
+                    token: Some(token.clone()),
+                    expires_at,
+                };
+                match client.create_token_from(request).await {
                     Ok(created) => print_result(args.json, &created, created.token.as_str()),
                     Err(error) if error.is_transient() => {
                         let hint = format!(
@@ -60,6 +86,7 @@ pub fn run_token(args: TokenArgs) -> anyhow::Result<()> {
                             name,
                             scopes: scope,
                             token,
+                            expires_at,
                         };
                         print_result(args.json, &pending, pending.token.as_str())?;
                         Err(error).context(hint)
@@ -82,6 +109,16 @@ pub fn run_token(args: TokenArgs) -> anyhow::Result<()> {
 
 fn format_token(token: &TokenInfo) -> String {
     let scopes: Vec<_> = token.scopes.iter().map(|scope| scope.as_str()).collect();
-    let state = if token.revoked { "revoked" } else { "active" };
-    format!("{:24} {state:7} {}", token.name, scopes.join(","))
+    let state = match token.expires_at {
+        _ if token.revoked => "revoked",
+        Some(time) if time <= Timestamp::now() => "expired",
+        _ => "active",
+    };
+    let expiry = token.expires_at.map(|time| format!(" until {time:.0}"));
+    format!(
+        "{:24} {state:7} {}{}",
+        token.name,
+        scopes.join(","),
+        expiry.unwrap_or_default()
+    )
 }

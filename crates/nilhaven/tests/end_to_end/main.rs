@@ -31,6 +31,7 @@ mod staged_import;
 mod stalled_output;
 mod status;
 mod store_growth;
+mod token_expiry;
 mod token_secret;
 mod unconfirmed_tokens;
 mod verdicts;

@@ -192,6 +192,8 @@ impl AgreedClock {
             time.and_then(|time| serde_json::to_vec(&time).ok())
                 .unwrap_or_default()
         }));
+        // The store may have cached the local wall clock, by which no token may be accepted.
+        clock.store.refresh_time();
         tokio::spawn(Arc::clone(&clock).run_updates());
         clock
     }

@@ -21,7 +21,7 @@ use nilhaven_protocol::member::{AggregatorAddress, KeyState, MemberNode};
 use nilhaven_protocol::message::Allowance;
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::MILLISECOND;
-use nilhaven_store::{FenceError, StoreError};
+use nilhaven_store::{FenceError, StoreError, Unavailability};
 use uuid::Uuid;
 
 use crate::attestation::describe_wait;
@@ -177,8 +177,9 @@ impl NodeBackend for Node {
         freshness: TokenFreshness,
     ) -> Result<Option<Caller>, Unavailable> {
         let caller = self.store.find_caller(credential, freshness).await;
-        caller.map_err(|cause| {
-            Unavailable(format!(
+        caller.map_err(|cause| match cause {
+            Unavailability::UncertainTokenExpiry => Unavailable(cause.to_string()),
+            _ => Unavailable(format!(
                 "the report store is unavailable, so the member's other nodes cannot confirm the bearer token: {cause}"
             ))
         })
@@ -414,9 +415,10 @@ impl MemberBackend for Node {
         &self,
         holder: Caller,
         secret: &TokenSecret,
+        expires_at_ms: Option<i64>,
     ) -> Result<Result<TokenInfo, TokenError>, ReportError> {
         self.store
-            .create_api_token(holder, secret)
+            .create_api_token(holder, secret, expires_at_ms)
             .await
             .map_err(convert_write_error)
     }

@@ -2,12 +2,13 @@
 //!
 //! Without them, a group on old or empty data directories would accept revoked tokens again.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use nilhaven_api::{CONFIG_TOKEN_NAME, FieldError, TokenBackup, TokenRestoreReceipt};
+use nilhaven_api::{CONFIG_TOKEN_NAME, FieldError, Scope, TokenBackup, TokenRestoreReceipt};
 use nilhaven_config::files::{Access, Document};
 use nilhaven_store::{HistoryError, Store, StoreError, TokenTable};
 use parking_lot::Mutex;
@@ -109,15 +110,20 @@ impl TokenBackups {
             Err(error) => return Ok(Err(error)),
         };
         self.update_file().await;
-        let stored = table.to_hashed_tokens();
+        let valid: BTreeMap<_, _> = table.list_valid(self.store.get_time_range()).collect();
         for token in backup.tokens {
             if !token.revoked && token.name != CONFIG_TOKEN_NAME {
-                match stored.binary_search_by_key(&token.hash, |stored| stored.hash) {
-                    Ok(index) if !stored[index].revoked => receipt.active.push(token.name),
-                    _ => receipt.rejected.push(token.name),
+                match valid.contains_key(&token.hash) {
+                    true => receipt.active.push(token.name),
+                    false => receipt.rejected.push(token.name),
                 }
             }
         }
+        let admins = valid
+            .values()
+            .filter(|holder| holder.scopes.permits(Scope::Admin));
+        receipt.admin_tokens = admins.map(|holder| holder.name.to_string()).collect();
+        receipt.admin_tokens.sort_unstable();
         receipt.active.sort_unstable();
         receipt.rejected.sort_unstable();
         Ok(Ok(receipt))

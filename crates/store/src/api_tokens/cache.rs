@@ -224,7 +224,7 @@ mod tests {
             scopes: ScopeSet::new(&[Scope::Admin]),
         };
         let secret = TokenSecret::generate();
-        (store.create_api_token(holder, &secret).await)
+        (store.create_api_token(holder, &secret, None).await)
             .unwrap()
             .unwrap();
         store.enable_fence([0; 32]);

@@ -118,7 +118,6 @@ pub(super) async fn reconcile_tokens(
         }
         source.merge_table(restored);
         let groups = table.apply_table(&source);
-        table.adopt_revocations(&source);
         Ok((table, groups))
     };
     let (table, groups) = plan_changes()?;

@@ -27,11 +27,11 @@ use crate::writer::commit_ungated_operation;
 const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Store {
-    /// Returns the holder of `credential`, or `None` if it is unknown or revoked.
+    /// Returns the holder of `credential`, or `None` if it is unknown, revoked or expired.
     ///
     /// For a known token and a `required` below `Current`, it does not wait, and with a verified
-    /// history it takes no lock and does not allocate.
-    /// It fails if the node cannot reach `required`, or cannot rule out a new token.
+    /// history it takes no exclusive lock and does not allocate.
+    /// It fails if the node cannot reach `required`, or cannot rule out a new token or an expiry.
     pub async fn find_caller(
         &self,
         credential: Credential<'_>,
@@ -40,8 +40,9 @@ impl Store {
         let node = &self.inner.node;
         let hash = hash_credential(credential);
         let (mut record, freshness) = node.api_tokens.find_record(&hash, &node.history.fence);
+        let is_valid = |record: TokenRecord| record.is_valid(|| self.get_time_range());
         let is_final_rejection = match (record, credential) {
-            (Some(record), _) => record.is_revoked,
+            (Some(record), _) => is_valid(record) == Some(false),
             (None, Credential::Secret(secret)) => !TokenSecret::is_well_formed(secret),
             (None, Credential::Config) => true,
         };
@@ -80,9 +81,11 @@ impl Store {
         {
             return Err(Unavailability::UnverifiedHistory);
         }
-        Ok(record
-            .filter(|record| !record.is_revoked)
-            .map(|record| record.holder))
+        let Some(record) = record else {
+            return Ok(None);
+        };
+        let is_valid = is_valid(record).ok_or(Unavailability::UncertainTokenExpiry)?;
+        Ok(is_valid.then_some(record.holder))
     }
 
     /// Returns whether [`Self::find_caller`] can answer with [`TokenFreshness::Confirmed`].
@@ -91,21 +94,27 @@ impl Store {
         node.api_tokens.is_confirmed(&node.history.fence)
     }
 
-    /// Creates the token with which `secret` identifies `holder`, with the durability of a save.
-    /// It fails unless the history is current. The caller's runtime needs a timer.
+    /// Creates the token with which `secret` identifies `holder` until `expires_at_ms`, with the
+    /// durability of a save. It fails unless the history is current. The caller's runtime needs a timer.
     pub async fn create_api_token(
         &self,
         holder: Caller,
         secret: &TokenSecret,
+        expires_at_ms: Option<i64>,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
         let hash = hash_credential(Credential::Secret(secret.as_str().as_bytes()));
+        let record = TokenRecord::new(holder, expires_at_ms);
+        if record.is_valid(|| self.get_time_range()) == Some(false) {
+            return Ok(Err(TokenError::Expired));
+        }
         self.wait_for_history_check().await?;
         // A table that was lost and restored may lack the revoked token with this secret.
         if (self.inner.node.history.fence.facts.borrow()).is_revoked(&hash) {
             return Ok(Err(TokenError::AlreadyUsed));
         }
-        let change = TokenChange::Create(holder, hash);
-        let result = self.change_api_token(holder.name, change).await?;
+        let result = self
+            .change_api_token(holder.name, record.to_creation(hash))
+            .await?;
         // After an accepted loss, old disks that pass the history check would refuse to inherit it.
         if result.is_ok() && self.has_accepted_loss()? {
             self.wait_for_witness().await?;
@@ -183,8 +192,19 @@ impl Store {
             true => HistoryRequirement::Any,
             false => HistoryRequirement::Current,
         };
+        let now = self.get_time_range();
         let task = |node: Arc<Node>| async move {
-            reconcile_tokens(&node, &TokenTable::default()).await?;
+            let table = reconcile_tokens(&node, &TokenTable::default()).await?;
+            // The state machine checks this too, but counts expired tokens.
+            if is_revoked && table.is_last_admin(name, now) {
+                return Ok(Some(Err(TokenError::LastAdmin)));
+            }
+            let expires_at_ms = match change {
+                TokenChange::CreateExpiring(.., expires_at_ms) => Some(expires_at_ms),
+                _ => table
+                    .find_by_name(name)
+                    .and_then(|record| record.expires_at_ms),
+            };
             let operation = Operation::ChangeApiToken(change);
             let Outcome::ChangeApiToken(result) =
                 commit_ungated_operation(&node, operation, requirement).await?
@@ -193,16 +213,15 @@ impl Store {
             };
             let is_complete =
                 !is_revoked || result.is_err() || wait_for_revocation(&node, name).await?;
-            Ok(is_complete.then_some(result))
+            let create_record = |scopes| TokenRecord {
+                holder: Caller { name, scopes },
+                is_revoked,
+                expires_at_ms,
+            };
+            Ok(is_complete.then_some(result.map(create_record)))
         };
         let result =
             (self.run_on_store_thread(task).await?).ok_or(StoreError::UnfencedRevocation)?;
-        Ok(result.map(|scopes| {
-            TokenRecord {
-                holder: Caller { name, scopes },
-                is_revoked,
-            }
-            .into()
-        }))
+        Ok(result.map(TokenInfo::from))
     }
 }

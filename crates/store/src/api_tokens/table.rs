@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use jiff::Timestamp;
 use nilhaven_api::limits::MAX_TOKENS;
 use nilhaven_api::{
-    CONFIG_TOKEN_NAME, Caller, Credential, FieldError, HashedToken, Scope, ScopeSet, TokenError,
-    TokenInfo, TokenName,
+    CONFIG_TOKEN_NAME, Caller, Credential, FieldError, HashedToken, Scope, ScopeSet, TimeRange,
+    TokenError, TokenInfo, TokenName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,35 @@ pub(crate) fn hash_credential(credential: Credential) -> SecretHash {
 pub(crate) struct TokenRecord {
     pub holder: Caller,
     pub is_revoked: bool,
+    /// [`EncodedTable`] holds it, because a record of store format 3 ends before it.
+    #[serde(skip)]
+    pub expires_at_ms: Option<i64>,
+}
+
+impl TokenRecord {
+    pub(super) fn new(holder: Caller, expires_at_ms: Option<i64>) -> Self {
+        Self {
+            holder,
+            is_revoked: false,
+            expires_at_ms,
+        }
+    }
+
+    /// Returns whether the token is neither revoked nor expired, or `None` if that differs within
+    /// the result of `read_time`, which is called only for a token that expires.
+    pub(super) fn is_valid(self, read_time: impl FnOnce() -> TimeRange) -> Option<bool> {
+        match self.expires_at_ms.filter(|_| !self.is_revoked) {
+            Some(expires_at_ms) => Some(!read_time().has_reached(expires_at_ms)?),
+            None => Some(!self.is_revoked),
+        }
+    }
+
+    pub(super) fn to_creation(self, hash: SecretHash) -> TokenChange {
+        match self.expires_at_ms {
+            Some(expires_at_ms) => TokenChange::CreateExpiring(self.holder, hash, expires_at_ms),
+            None => TokenChange::Create(self.holder, hash),
+        }
+    }
 }
 
 impl From<TokenRecord> for TokenInfo {
@@ -37,6 +67,8 @@ impl From<TokenRecord> for TokenInfo {
             name: record.holder.name.to_string(),
             scopes: record.holder.scopes.to_vec(),
             revoked: record.is_revoked,
+            expires_at: (record.expires_at_ms)
+                .and_then(|time_ms| Timestamp::from_millisecond(time_ms).ok()),
         }
     }
 }
@@ -45,25 +77,50 @@ impl From<TokenRecord> for TokenInfo {
 pub(crate) enum TokenChange {
     Create(Caller, SecretHash),
     Revoke(TokenName),
+    /// The last field is the Unix time of the expiry, in milliseconds.
+    CreateExpiring(Caller, SecretHash, i64),
+    /// Repeats a revocation that another copy of the table has, even of the last `admin` token.
+    InheritRevocation(TokenName),
 }
 
 /// A member's API tokens, revoked ones included.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedTable", into = "EncodedTable")]
 pub struct TokenTable(BTreeMap<SecretHash, TokenRecord>);
+
+/// The disk and wire format of a [`TokenTable`].
+#[derive(Serialize, Deserialize)]
+struct EncodedTable {
+    records: BTreeMap<SecretHash, TokenRecord>,
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    expiry_times_ms: BTreeMap<SecretHash, i64>,
+}
+
+impl From<TokenTable> for EncodedTable {
+    fn from(TokenTable(records): TokenTable) -> Self {
+        let expiry_times_ms = (records.iter())
+            .filter_map(|(&hash, record)| Some((hash, record.expires_at_ms?)))
+            .collect();
+        Self {
+            records,
+            expiry_times_ms,
+        }
+    }
+}
+
+impl From<EncodedTable> for TokenTable {
+    fn from(mut encoded: EncodedTable) -> Self {
+        for (hash, record) in &mut encoded.records {
+            record.expires_at_ms = encoded.expiry_times_ms.get(hash).copied();
+        }
+        Self(encoded.records)
+    }
+}
 
 impl Default for TokenTable {
     fn default() -> Self {
         let holder = Caller::from_reserved_name(CONFIG_TOKEN_NAME);
-        Self(
-            [(
-                CONFIG_HASH,
-                TokenRecord {
-                    holder,
-                    is_revoked: false,
-                },
-            )]
-            .into(),
-        )
+        Self([(CONFIG_HASH, TokenRecord::new(holder, None))].into())
     }
 }
 
@@ -75,6 +132,7 @@ impl TokenTable {
             let record = TokenRecord {
                 holder: Caller::new(&token.name, &token.scopes)?,
                 is_revoked: token.revoked,
+                expires_at_ms: token.expires_at.map(Timestamp::as_millisecond),
             };
             table.merge_record(token.hash, record);
         }
@@ -88,15 +146,31 @@ impl TokenTable {
                 name,
                 scopes,
                 revoked,
+                expires_at,
             } = TokenInfo::from(record);
             HashedToken {
                 name,
                 scopes,
                 revoked,
                 hash,
+                expires_at,
             }
         };
         self.0.iter().map(convert_record).collect()
+    }
+
+    /// Returns the hash and the holder of each token that is not known to be invalid at `now`.
+    pub fn list_valid(&self, now: TimeRange) -> impl Iterator<Item = (SecretHash, Caller)> {
+        (self.0.iter())
+            .filter(move |(_, record)| record.is_valid(|| now) != Some(false))
+            .map(|(&hash, record)| (hash, record.holder))
+    }
+
+    /// Returns whether `name` is the only `admin` token that is valid at `now`.
+    pub(super) fn is_last_admin(&self, name: TokenName, now: TimeRange) -> bool {
+        let admins =
+            (self.list_valid(now)).filter(|(_, holder)| holder.scopes.permits(Scope::Admin));
+        admins.map(|(_, holder)| holder.name).eq([name])
     }
 
     pub(super) fn is_revoked(&self, name: TokenName) -> bool {
@@ -114,6 +188,10 @@ impl TokenTable {
         self.0.get(hash).copied()
     }
 
+    pub(super) fn find_by_name(&self, name: TokenName) -> Option<TokenRecord> {
+        (self.0.values().copied()).find(|record| record.holder.name == name)
+    }
+
     pub(super) fn list_tokens(&self) -> Vec<TokenInfo> {
         let mut tokens: Vec<TokenInfo> = self.0.values().map(|&record| record.into()).collect();
         tokens.sort_unstable_by(|left, right| left.name.cmp(&right.name));
@@ -124,19 +202,28 @@ impl TokenTable {
     pub(crate) fn apply_change(&mut self, change: TokenChange) -> Result<ScopeSet, TokenError> {
         match change {
             TokenChange::Create(holder, hash) => {
-                self.create_token(holder, hash).map(|()| holder.scopes)
+                self.create_token(TokenRecord::new(holder, None), hash)
             }
-            TokenChange::Revoke(name) => self.revoke_token(name),
+            TokenChange::CreateExpiring(holder, hash, expires_at_ms) => {
+                self.create_token(TokenRecord::new(holder, Some(expires_at_ms)), hash)
+            }
+            TokenChange::Revoke(name) if self.is_last_admin(name, TimeRange::UNKNOWN) => {
+                Err(TokenError::LastAdmin)
+            }
+            TokenChange::Revoke(name) | TokenChange::InheritRevocation(name) => {
+                self.revoke_token(name)
+            }
         }
     }
 
-    fn create_token(&mut self, holder: Caller, hash: SecretHash) -> Result<(), TokenError> {
-        let record = TokenRecord {
-            holder,
-            is_revoked: false,
-        };
+    fn create_token(
+        &mut self,
+        record: TokenRecord,
+        hash: SecretHash,
+    ) -> Result<ScopeSet, TokenError> {
+        let holder = record.holder;
         if self.0.get(&hash) == Some(&record) {
-            return Ok(());
+            return Ok(holder.scopes);
         }
         if self.0.contains_key(&hash)
             || self
@@ -150,23 +237,15 @@ impl TokenTable {
             return Err(TokenError::TooMany);
         }
         self.0.insert(hash, record);
-        Ok(())
+        Ok(holder.scopes)
     }
 
     fn revoke_token(&mut self, name: TokenName) -> Result<ScopeSet, TokenError> {
-        let has_other_admin = self.0.values().any(|other| {
-            other.holder.name != name
-                && !other.is_revoked
-                && other.holder.scopes.permits(Scope::Admin)
-        });
         let record = self
             .0
             .values_mut()
             .find(|record| record.holder.name == name);
         let record = record.ok_or(TokenError::NotFound)?;
-        if !has_other_admin {
-            return Err(TokenError::LastAdmin);
-        }
         record.is_revoked = true;
         Ok(record.holder.scopes)
     }
@@ -176,15 +255,6 @@ impl TokenTable {
         for (&hash, &record) in &other.0 {
             self.merge_record(hash, record);
         }
-    }
-
-    /// Revokes the tokens that `other` has revoked, even the last with the scope `admin`.
-    pub(super) fn adopt_revocations(&mut self, other: &Self) {
-        self.revoke_matching(|hash| {
-            other
-                .find_record(hash)
-                .is_some_and(|other| other.is_revoked)
-        });
     }
 
     /// Revokes the tokens whose hashes satisfy `is_revoked`, even the last with the scope `admin`.
@@ -201,8 +271,7 @@ impl TokenTable {
     /// Applies the tokens and revocations of `source` that this table lacks and accepts, and returns
     /// those changes. The changes of one inner vector must be committed together.
     ///
-    /// Active tokens come first: they keep a name that a revoked token also has, and they let the
-    /// previous last `admin` token be revoked.
+    /// Active tokens come first: they keep a name that a revoked token also has.
     pub(super) fn apply_table(&mut self, source: &Self) -> Vec<Vec<TokenChange>> {
         let (revoked, active): (Vec<_>, Vec<_>) =
             source.0.iter().partition(|(_, record)| record.is_revoked);
@@ -210,11 +279,9 @@ impl TokenTable {
         for (&hash, record) in active.into_iter().chain(revoked) {
             let stored = self.find_record(&hash);
             let name = stored.unwrap_or(*record).holder.name;
-            let creation = stored
-                .is_none()
-                .then_some(TokenChange::Create(record.holder, hash));
+            let creation = stored.is_none().then_some(record.to_creation(hash));
             let revocation = (record.is_revoked && stored.is_none_or(|stored| !stored.is_revoked))
-                .then_some(TokenChange::Revoke(name));
+                .then_some(TokenChange::InheritRevocation(name));
             let changes: Vec<_> = creation.into_iter().chain(revocation).collect();
             if !changes.is_empty()
                 && changes
@@ -239,6 +306,7 @@ impl TokenTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec::{decode, encode};
 
     fn create_token(name: &str, scope: Scope, secret: &str) -> TokenChange {
         let holder = Caller {
@@ -338,6 +406,53 @@ mod tests {
         ];
         assert_eq!(states, expected);
         assert!(table == replica && table.apply_table(&source).is_empty());
+    }
+
+    fn create_expiring_admin(name: &str, expires_at_ms: i64) -> TokenChange {
+        let holder = Caller::new(name, &[Scope::Admin]).unwrap();
+        let hash = hash_credential(Credential::Secret(name.as_bytes()));
+        TokenRecord::new(holder, Some(expires_at_ms)).to_creation(hash)
+    }
+
+    #[test]
+    fn expiry_time_survives_every_copy_and_cannot_be_changed() {
+        let mut table = build_table(&[create_expiring_admin("operator", 1_000)]);
+        let mut inherited = TokenTable::default();
+        inherited.apply_table(&table);
+        let restored = TokenTable::from_hashed_tokens(&table.to_hashed_tokens()).unwrap();
+        for copy in [inherited, restored, decode(&encode(&table)).unwrap()] {
+            assert!(copy == table);
+        }
+        for change in [
+            create_expiring_admin("operator", 2_000),
+            create_token("operator", Scope::Admin, "operator"),
+        ] {
+            assert_eq!(table.apply_change(change), Err(TokenError::AlreadyUsed));
+        }
+    }
+
+    #[test]
+    fn row_of_store_format_3_has_no_expiry_times() {
+        let holder = Caller::from_reserved_name(CONFIG_TOKEN_NAME);
+        let row = encode(&BTreeMap::from([(CONFIG_HASH, (holder, false))]));
+        assert!(decode::<TokenTable>(&row).unwrap() == TokenTable::default());
+    }
+
+    #[test]
+    fn expired_token_does_not_count_as_another_admin() {
+        let table = build_table(&[create_expiring_admin("operator", 1_000)]);
+        let name = CONFIG_TOKEN_NAME.parse().unwrap();
+        assert!(!table.is_last_admin(name, TimeRange::between(999, 999)));
+        assert!(table.is_last_admin(name, TimeRange::between(1_000, 1_000)));
+    }
+
+    #[test]
+    fn revocation_of_the_last_admin_is_inherited() {
+        let operator = create_token("operator", Scope::Admin, "1");
+        let backup = build_table(&[operator, revoke_token("config")]);
+        let mut table = build_table(&[operator, revoke_token("operator")]);
+        table.apply_table(&backup);
+        assert_eq!(table.list_valid(TimeRange::UNKNOWN).count(), 0);
     }
 
     #[test]

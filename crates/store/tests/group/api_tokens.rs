@@ -33,7 +33,7 @@ async fn create_token(group: &Group, name: &str) -> TokenSecret {
     let secret = TokenSecret::generate();
     group
         .get_store(0)
-        .create_api_token(holder, &secret)
+        .create_api_token(holder, &secret, None)
         .await
         .unwrap()
         .unwrap();

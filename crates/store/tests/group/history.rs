@@ -448,7 +448,10 @@ async fn create_token(store: &Store, name: &str) -> Result<TokenSecret, StoreErr
         scopes: ScopeSet::new(&[Scope::Admin]),
     };
     let secret = TokenSecret::generate();
-    store.create_api_token(holder, &secret).await?.unwrap();
+    store
+        .create_api_token(holder, &secret, None)
+        .await?
+        .unwrap();
     Ok(secret)
 }
 

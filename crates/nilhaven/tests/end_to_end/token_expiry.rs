@@ -1,0 +1,136 @@
+//! API tokens that expire, under wrong clocks and across a restore.
+
+use jiff::{SignedDuration, Timestamp};
+use serde_json::json;
+
+use crate::harness::{TestCluster, TestDirectory, build_command, build_query, wait_until};
+use crate::member_clocks::{restart_with_clock_error, start_with_clock_error};
+
+const NODE: &str = "m00-0";
+const AGGREGATORS: [&str; 3] = ["a0", "a1", "a2"];
+const DAY: SignedDuration = SignedDuration::from_hours(24);
+
+fn start_cluster() -> TestCluster {
+    TestCluster::start_with(|spec| {
+        (spec.members, spec.nodes_per_member, spec.min_responders) = (4, 1, 2);
+    })
+}
+
+/// Runs the command line as member `m00`, and returns its standard output.
+#[track_caller]
+fn run_command(cluster: &TestCluster, token: &str, arguments: &[&str]) -> String {
+    let url = &cluster.file.find_node(NODE).unwrap().url;
+    let mut command = build_command(arguments);
+    let output = command
+        .args(["--url", url, "--token", token])
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+fn get_status_code(cluster: &TestCluster, token: &str) -> u16 {
+    (cluster.send_with_token(NODE, token, "GET", "/v1/status", "")).status
+}
+
+#[track_caller]
+fn wait_for_status_code(cluster: &TestCluster, token: &str, expected: u16) {
+    wait_until("the expected status code", || {
+        let status = get_status_code(cluster, token);
+        (status == expected).then_some(()).ok_or(status)
+    });
+}
+
+#[test]
+fn expired_token_is_rejected_whatever_the_wall_clocks_say() {
+    let cluster = start_cluster();
+    let config = cluster.file.get_api_token(NODE).unwrap();
+    let create_token = |name, lifetime| {
+        let arguments = [
+            "token",
+            "create",
+            name,
+            "--scope=admin",
+            "--expires-in",
+            lifetime,
+        ];
+        run_command(&cluster, config, &arguments)
+    };
+    let expired = create_token("expired", "5s");
+    wait_for_status_code(&cluster, &expired, 401);
+    let query = build_query(&["d-1"]).to_string();
+    (cluster.send_with_token(NODE, &expired, "POST", "/v1/verdicts", &query))
+        .assert_problem(401, "unauthorized");
+    (cluster.send_until_available(NODE, "DELETE", "/v1/tokens/config", ""))
+        .assert_problem(409, "token_conflict");
+    let creation =
+        json!({"name": "past", "scopes": ["query"], "expires_at": Timestamp::now() - DAY});
+    let response = cluster.send(NODE, "POST", "/v1/tokens", &creation.to_string());
+    response.assert_problem(422, "invalid_request");
+    assert_eq!(response.json["field"], "expires_at");
+    let valid = create_token("valid", "1d");
+    let list = run_command(&cluster, &valid, &["token", "list"]);
+    assert!(list.contains("expired admin until 2"), "{list}");
+
+    for offset in [DAY * 2, -DAY] {
+        restart_with_clock_error(&cluster, NODE, offset);
+        wait_for_status_code(&cluster, &valid, 200);
+        wait_for_status_code(&cluster, &expired, 401);
+    }
+
+    // Now every wall clock is a day behind, and says that the token is valid.
+    cluster.processes.kill_node(NODE).unwrap();
+    for name in AGGREGATORS {
+        restart_with_clock_error(&cluster, name, -DAY);
+    }
+    start_with_clock_error(&cluster, NODE, -DAY);
+    assert_ne!(get_status_code(&cluster, &expired), 200);
+    wait_for_status_code(&cluster, &valid, 200);
+    wait_until("a clock error in the status", || {
+        let error = cluster.send(NODE, "GET", "/v1/status", "").json["store"]["clock_error"].take();
+        let is_expected = error.as_str().is_some_and(|text| text.contains("behind"));
+        is_expected.then_some(()).ok_or(error)
+    });
+    assert_ne!(get_status_code(&cluster, &expired), 200);
+}
+
+#[test]
+fn restore_keeps_expiry_times_and_does_not_revive_config_as_the_last_admin() {
+    let cluster = start_cluster();
+    let config = cluster.file.get_api_token(NODE).unwrap();
+    let run = |token, line: &str| run_command(&cluster, token, &Vec::from_iter(line.split(' ')));
+    let first = run(config, "token create first --scope=admin");
+    let payments = run(
+        config,
+        "token create payments --scope=query --expires-at=2200-01-01",
+    );
+    run(&first, "token revoke config");
+    let directory = TestDirectory::create();
+    let backup = directory.join("backup").display().to_string();
+    run(&first, &format!("backup {backup}"));
+    let second = run(&first, "token create second --scope=admin");
+    run(&second, "token revoke first");
+
+    cluster.processes.kill_node(NODE).unwrap();
+    let node = cluster.file.find_node(NODE).unwrap();
+    std::fs::remove_dir_all(&node.data_dir).unwrap();
+    let token_file = node.config.with_file_name("manifests/api-tokens.json");
+    std::fs::remove_file(&token_file).unwrap();
+    cluster.processes.start_node(NODE).unwrap();
+    wait_until("a store that is behind", || {
+        let status = cluster.try_send(NODE, "GET", "/v1/status", "");
+        let history = status.map(|mut status| status.json["store"]["history"].take());
+        let is_behind = history.as_ref().is_ok_and(|history| history == "behind");
+        is_behind.then_some(()).ok_or(history)
+    });
+    let output = run(config, &format!("restore {backup}"));
+    assert!(
+        output.contains("scope admin: none; set http.recovery_token"),
+        "{output}"
+    );
+    let tokens = std::fs::read_to_string(&token_file).unwrap();
+    assert!(tokens.contains("2200-01-01T00:00:00Z"), "{tokens}");
+    for (token, expected) in [(config, 401), (&first, 401), (&payments, 200)] {
+        assert_eq!(get_status_code(&cluster, token), expected);
+    }
+}
