@@ -13,7 +13,7 @@ So the CPU times do not show a patch's own gain; the unpatched code should have 
 
 **These runs did not test the rotation.** Its slots start at `min_rotation_rate`, 150,000/s by default, which was noticed only afterwards. They test what else the patch changes, chiefly the deleted draw, concentration and frame interval.
 
-[rotation.patch](patches/rotation.patch) in its first working state, alternating with 0.5.0. The stolen cores were 6.2, 4.9 and 5.2 for the release, and 3.7, 2.6 and 3.1 for the patch.
+[The rotation](rotation.md) in its first working state, alternating with 0.5.0. The stolen cores were 6.2, 4.9 and 5.2 for the release, and 3.7, 2.6 and 3.1 for the patch.
 
 | queries/s | variant | verdicts in time | complete | p50, ms | CPU, µs |
 |---|---|---|---|---|---|

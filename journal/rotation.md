@@ -1,7 +1,5 @@
 # One stream of batches, and aligned ticks
 
-The code that is not in the product yet is in [rotation.patch](patches/rotation.patch).
-
 ## The problem
 
 Up to five coordinators each send a batch every 8 ms, and each batch costs every member a step and two packets. One stream needs 125 batches a second instead of up to 625.
@@ -48,6 +46,9 @@ charges a curve job 16 times as much once it is too large for the step, which co
 
 ## Decision
 
-Slots start at `tuning.min_rotation_rate`, which 40 members do not reach by default. The draw, concentration and the gateways' frame interval are deleted, since removing them together did not hurt.
+Slots start at `tuning.min_rotation_rate`, which 40 members do not reach by default. The first patch also deleted the weighted draw, concentration and the gateways' frame interval.
+**That hurt:** the isolation of the busiest coordinator lost 277 queries, against a limit of 250. All three remain, and apply while there are no slots.
+
+With 400 members at 2,000 queries/s, slots gave .78 to .92 verdicts, against about 0 without them.
 
 Not built: ticks at siblings, a columnar submission with one timer, and the removal of share slacks. Not measured: separate machines, several committees, and alignment apart from grouping.

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// The time between two batches of a busy coordinator. The intervals of steps and frames are fractions of it.
     pub batch_interval_ms: u32,
+    /// The queries per second from which a committee with 40 members sends one stream of batches. It falls with
+    /// the square of the members. Slots save a quarter of the frames, but add 6 to 13 ms and make more verdicts
+    /// incomplete, so by default only large consortia use them. Lower it where cores are scarce (journal/rotation.md).
+    pub min_rotation_rate: u32,
     /// The standing delay of a query's seven hops above which, if queries time out, gateways refuse part of their queries as `overloaded`.
     pub max_standing_delay_ms: u32,
     /// The queries per second below which a member node passes its queries to its member's uplink node.
@@ -24,6 +28,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_interval_ms: 8,
+            min_rotation_rate: 150_000,
             max_standing_delay_ms: 25,
             max_forwarding_rate: 1_000,
             coordinator_query_limit: 16_384,

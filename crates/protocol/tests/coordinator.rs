@@ -136,6 +136,7 @@ fn create_query(number: usize) -> MemberQuery {
         member: MEMBER,
         node: 0,
         submit: Submit {
+            batch_at: None,
             query_id: QueryId((number as u128).to_be_bytes()),
             fingerprint: Fingerprint([1; 16]),
             manifest_version: 1,
@@ -178,6 +179,7 @@ fn large_takeover_is_split_into_batches_that_members_accept() {
 #[test]
 fn status_with_more_round_trips_than_aggregators_is_refused() {
     let status = AggregatorMessage::Status(Status {
+        schedule: None,
         peer_round_trips: vec![None; 10],
         ..send_ping(&mut start_coordinator(), READY_AT)
     });

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::time::MILLISECOND;
-use nilhaven_simulator::{Cores, Failure, Load, LoadResult, run_load, run_seeds};
+use nilhaven_simulator::{Cores, Failure, Load, LoadResult, Summary, run_load, run_seeds};
 
 const SEED_COUNT: u64 = 3;
 
@@ -135,4 +135,46 @@ fn a_delay_of_all_links_causes_few_hedges() {
         delayed_count < 1.2 * usual_count,
         "{delayed_count} against {usual_count}"
     );
+}
+
+fn create_rotating_load(failure: Failure) -> Load {
+    let mut load = create_load(failure);
+    load.tuning.min_rotation_rate = 0;
+    load
+}
+
+#[test]
+fn a_rotation_spreads_the_queries_over_the_coordinators_with_fewer_batches() {
+    let count_requests =
+        |load| measure_mean(load, |result| result.statistics.batch_request_count as f64);
+    let (rotating, ordinary) = (
+        create_rotating_load(Failure::None),
+        create_load(Failure::None),
+    );
+    let ratio = count_requests(&rotating) / count_requests(&ordinary);
+    assert!(ratio < 0.6, "{ratio}");
+    let one_gateway = Load {
+        has_one_gateway: true,
+        ..rotating.clone()
+    };
+    let summary = Summary::new(&one_gateway, &[run_load(&one_gateway, 0).unwrap()]);
+    assert!(
+        summary.lost_count == 0.0 && summary.busiest_share < 0.7,
+        "{summary}"
+    );
+}
+
+#[test]
+fn a_rotation_skips_the_slots_of_failed_coordinators() {
+    for failure in [Failure::KillAggregators(2), Failure::IsolateAggregators(2)] {
+        let mut load = create_rotating_load(failure);
+        load.measured.duration = 900 * MILLISECOND;
+        for result in run_seeds(&load, 0..SEED_COUNT).unwrap() {
+            let detected_at = result.failed_at + 100 * MILLISECOND;
+            let later_losses = result
+                .list_losses()
+                .filter(|loss| loss.started_at > detected_at);
+            assert_eq!(later_losses.count(), 0, "{failure:?}");
+        }
+    }
 }

@@ -144,10 +144,15 @@ fn noisy_machines_cause_no_harmful_takeover_at_the_peak() {
     check_overloaded_refusals(summary);
 }
 
+/// The target applies to each run. The mean of eight seeds lies on either side of it by chance.
 #[test]
-#[should_panic(expected = "expected a verdict fraction of 0.9999 and")]
+#[should_panic(expected = "expected a verdict fraction of 0.9999 in every run")]
 fn known_issue_noisy_machines_miss_their_target_at_the_peak() {
-    check_service(&NOISY, 0.9999, 0.998);
+    check_summary(
+        &NOISY,
+        NOISY.min_verdict_fraction >= 0.9999,
+        "a verdict fraction of 0.9999 in every run",
+    );
 }
 
 #[test]

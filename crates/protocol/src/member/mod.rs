@@ -11,6 +11,7 @@ mod responder;
 mod routes;
 mod siblings;
 mod submission;
+mod ticks;
 mod tokenizer;
 mod trace;
 

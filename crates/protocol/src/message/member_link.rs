@@ -14,6 +14,7 @@ use crate::log_history::{LogHistory, RunPosition};
 use crate::query::{Fingerprint, MAX_IDENTIFIERS, PerIdentifier, QueryId};
 use crate::time::{Micros, Now};
 use crate::timestamp_set::TimestampSet;
+use crate::timing::Schedule;
 use crate::value::{Ballot, MemberCounts};
 
 /// The most blinded elements in one OPRF request.
@@ -162,6 +163,8 @@ pub struct Status {
     pub quorum_scoring_time: u32,
     /// The mean of the [waits](crate::timing::WAITS_PER_ROUND_TRIP) of a round trip through the sender.
     pub queue_time: u32,
+    /// The committee's slots on the sender's clock, if queries are to wait for them.
+    pub schedule: Option<Schedule>,
     /// The receiver's use of its OPRF budgets, if this answers a ping.
     pub budget_use: Option<BudgetPercents>,
     /// The sender's decision log, once its acceptor has recovered.
@@ -240,6 +243,8 @@ pub struct Submit {
     /// Whether the coordinator rejects the query instead of proposing sums that omit a member. A value
     /// that the ID already has is opened all the same.
     pub requires_complete: bool,
+    /// The slot for which the query waits, on the receiver's monotonic clock.
+    pub batch_at: Option<Micros>,
     /// The last moment that leaves time for hops 6 and 7, on the receiver's monotonic clock.
     pub cut_off: Micros,
     /// When the gateway stops waiting, on the receiver's monotonic clock.
@@ -293,6 +298,13 @@ impl Submit {
     }
 }
 
+pub(super) fn validate_schedule(schedule: Option<Schedule>) -> Result<(), MessageError> {
+    require(
+        schedule.is_none_or(|schedule| schedule.is_valid()),
+        "a schedule needs slots of at most 50 ms, and a phase within its period",
+    )
+}
+
 fn validate_tags(tags: &[FenceTag]) -> Result<(), MessageError> {
     require(
         tags.len() <= MAX_FENCE_TAGS,
@@ -325,6 +337,7 @@ impl AggregatorMessage {
                     history.is_none_or(LogHistory::is_valid),
                     "a status has over 64 restarts, or one with invalid sources",
                 )?;
+                validate_schedule(status.schedule)?;
                 require(
                     status.peer_round_trips.len() <= MAX_AGGREGATORS.into(),
                     "a status has more than 9 round trips",

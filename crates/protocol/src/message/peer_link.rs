@@ -13,6 +13,7 @@ use crate::decision_store::{BucketDigest, LogMetadata};
 use crate::log_history::{LogPosition, Restart};
 use crate::query::{MAX_IDENTIFIERS, QueryKey};
 use crate::time::{Micros, Now};
+use crate::timing::Schedule;
 use crate::value::{Accepted, Ballot, Basis, Entry, Proposal};
 
 /// The most keys that a coordinator puts into one [`Prepare`]. Its promise may hold a value of up to
@@ -84,6 +85,10 @@ pub struct Heartbeat {
     pub usable_epoch: u32,
     /// How many members the sender reaches.
     pub reach: Reach,
+    /// How long hops 3 to 6 take through the sender, with its queues. `None` if it should have no slots.
+    pub decision_time: Option<u32>,
+    /// See [`super::Status::schedule`].
+    pub schedule: Option<Schedule>,
 }
 
 /// How many members an aggregator node reaches.
@@ -336,7 +341,8 @@ fn validate_proposal(proposal: &Proposal) -> Result<(), MessageError> {
 impl CoordinatorMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
         let promise = match self {
-            Self::Heartbeat(_) | Self::AuditShares(_) => return Ok(()),
+            Self::Heartbeat(heartbeat) => return super::validate_schedule(heartbeat.schedule),
+            Self::AuditShares(_) => return Ok(()),
             Self::AuditRequest(request) => return request.validate(),
             Self::Promise(promise) => promise,
             Self::Handoff(handoff) => {

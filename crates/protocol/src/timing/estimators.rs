@@ -92,6 +92,7 @@ pub(crate) struct Margin {
     /// How much a sample above the margin raises it.
     step: f64,
     period: f64,
+    bounds: [Micros; 2],
 }
 
 impl Margin {
@@ -100,7 +101,14 @@ impl Margin {
             value: initial as f64,
             step: step as f64,
             period: period as f64,
+            bounds: [MIN_MARGIN, MAX_MARGIN],
         }
+    }
+
+    /// Replaces the default bounds.
+    pub fn with_bounds(mut self, min: Micros, max: Micros) -> Self {
+        self.bounds = [min, max];
+        self
     }
 
     pub fn add_sample(&mut self, time: Micros) {
@@ -109,7 +117,7 @@ impl Margin {
         } else {
             -self.step / (self.period - 1.0)
         };
-        self.value = (self.value + change).clamp(MIN_MARGIN as f64, MAX_MARGIN as f64);
+        self.value = (self.value + change).clamp(self.bounds[0] as f64, self.bounds[1] as f64);
     }
 
     pub fn get(&self) -> Micros {

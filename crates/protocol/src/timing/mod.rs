@@ -3,6 +3,7 @@
 //! - This file derives every fixed duration from the deadline.
 //! - [`estimators`] has the three ways in which a node measures time.
 //! - [`Pacing`] sets the intervals of steps, frames and batches. Only scarce cores lengthen them.
+//! - A [`Schedule`] gives the slots of one stream of batches to the coordinators. Gateways align their ticks with it.
 //! - [`congestion`] has the one controller that refuses queries.
 //! - [`hedge_budget`] limits speculative work.
 //!
@@ -13,10 +14,12 @@ pub(crate) mod congestion;
 pub(crate) mod estimators;
 pub(crate) mod hedge_budget;
 mod pacing;
+mod schedule;
 mod token_bucket;
 
 pub use admission_filter::AdmissionFilter;
 pub use pacing::{Pacing, PathTimes, ThreadWaits};
+pub use schedule::Schedule;
 pub use token_bucket::TokenBucket;
 
 use crate::time::{MILLISECOND, Micros, SECOND};

@@ -1,11 +1,21 @@
 //! The intervals at which nodes step, and send frames and batches.
 
+use super::schedule::MAX_SLOT_LENGTH;
 use super::{GATEWAY_TIMEOUT, HEARTBEAT_INTERVAL, MAX_SLACK, MIN_MARGIN};
-use crate::time::{MILLISECOND, Micros};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::tuning::Tuning;
 
 /// The number of members above which batch frames, not queries, decide a coordinator's cost.
 const LARGE_CONSORTIUM_SIZE: Micros = 80;
+
+/// The number of members up to which a slot has the configured length.
+const BASE_MEMBER_COUNT: f64 = 40.0;
+/// The same for a committee's queries per second.
+const BASE_QUERY_RATE: f64 = 24_000.0;
+/// The mean number of queries in a slot below which slots would save few batches.
+const MIN_QUERIES_PER_SLOT: u64 = 4;
+/// The spare time that slots leave for the opening's margin and for hedges.
+const SLOT_RESERVED_TIME: Micros = 5 * MIN_MARGIN;
 
 /// The mean waits for a core from which cores are scarce, and from which steps are longest.
 const SCARCE_CORE_WAITS: [Micros; 2] = [100, 300];
@@ -78,6 +88,7 @@ pub struct Pacing {
     /// The node's current path times.
     pub path: PathTimes,
     configured_interval: Micros,
+    min_rotation_rate: f64,
     /// Smoothed.
     waits: ThreadWaits,
 }
@@ -88,6 +99,7 @@ impl Pacing {
         Self {
             path: PathTimes::default(),
             waits: ThreadWaits::default(),
+            min_rotation_rate: tuning.min_rotation_rate.into(),
             configured_interval: Micros::from(tuning.batch_interval_ms) * MILLISECOND,
         }
     }
@@ -154,7 +166,31 @@ impl Pacing {
         (2 * self.get_base_interval() - self.get_contention_growth()) / 4
     }
 
-    /// Returns the time between two batches of a busy coordinator.
+    /// Returns the time between two batches of a committee with `query_rate` queries per second, or `None` if
+    /// queries should not wait for slots.
+    ///
+    /// The wait grows with the length, and the CPU time with its inverse, so the best length follows the square
+    /// root of what a batch costs.
+    pub fn get_slot_length(&self, member_count: usize, query_rate: u64) -> Option<Micros> {
+        let member_factor = (member_count as f64 / BASE_MEMBER_COUNT).max(1.0);
+        if query_rate as f64 * member_factor.powi(2) < self.min_rotation_rate {
+            return None;
+        }
+        let cost = member_factor * (query_rate as f64 / BASE_QUERY_RATE).max(1.0);
+        let affordable = self
+            .path
+            .get_spare_time()
+            .saturating_sub(SLOT_RESERVED_TIME)
+            / 2;
+        let length = ((self.configured_interval as f64 * cost.sqrt()) as Micros)
+            .min(affordable)
+            .min(MAX_SLOT_LENGTH);
+        (2 * length >= self.configured_interval
+            && length * query_rate >= MIN_QUERIES_PER_SLOT * SECOND)
+            .then_some(length)
+    }
+
+    /// Returns the time between two batches of a busy coordinator outside its slots.
     pub fn get_batch_interval(&self, member_count: usize) -> Micros {
         let interval = self.get_base_interval() + 2 * self.get_growth() / 3;
         let member_count = (member_count as Micros).max(LARGE_CONSORTIUM_SIZE);

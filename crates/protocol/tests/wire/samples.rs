@@ -49,6 +49,7 @@ fn create_contribution(value: u32) -> Contribution {
 
 pub fn create_submit() -> Submit {
     Submit {
+        batch_at: Some(90_000),
         query_id: QUERY_ID,
         fingerprint: FINGERPRINT,
         manifest_version: 3,
@@ -283,6 +284,11 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
 
 fn list_aggregator_messages() -> Vec<AggregatorMessage> {
     let status = Status {
+        schedule: Some(nilhaven_protocol::timing::Schedule {
+            owners: 0b111,
+            slot_length: 8_000,
+            phase: 500,
+        }),
         echo: Some(1_000),
         now: NOW,
         manifest_version: 3,
@@ -341,6 +347,8 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
 
 fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
     let heartbeat = Heartbeat {
+        decision_time: Some(60_000),
+        schedule: None,
         now: NOW,
         echo: Some(1_000),
         manifest_version: 3,

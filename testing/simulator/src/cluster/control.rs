@@ -305,6 +305,7 @@ impl Cluster {
         for &request in requests {
             // A proposer reads only `failed_coordinators` and the timing.
             let submit = Submit {
+                batch_at: None,
                 query_id: request.key.query_id,
                 fingerprint: request.compute_fingerprint(),
                 manifest_version: 1,

@@ -130,6 +130,7 @@ impl<'a> MockHolder<'a> {
         let sum_keys = manifest.derive_sum_keys(&self.secrets.sealing_key, &labels, tokens);
         let seal_token = |(label, token)| self.secrets.sealing_key.seal(label, token);
         let submit = Submit {
+            batch_at: None,
             query_id,
             fingerprint,
             manifest_version: manifest.version,

@@ -144,6 +144,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
         member: MemberId(1),
         node: 0,
         submit: Submit {
+            batch_at: None,
             query_id: QueryId([1; 16]),
             fingerprint: Fingerprint([1; 16]),
             manifest_version: scenario.batch_version,

@@ -19,7 +19,7 @@ impl Coordinator {
     /// Asks every available node, since a batch replaces a late node by its siblings.
     pub(super) fn send_due_probes(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
-        if time < (self.probed_at + PROBE_INTERVAL).max(self.next_batch_at + DELAY_LIFETIME)
+        if time < (self.probed_at + PROBE_INTERVAL).max(self.batch_timer.sent_at + DELAY_LIFETIME)
             || !self.announced.is_coordinating
         {
             return;

@@ -35,6 +35,7 @@ fn list_destinations(outbox: Outbox) -> Vec<NodeId> {
 
 fn create_submit(failed_coordinators: NodeBits) -> Submit {
     Submit {
+        batch_at: None,
         query_id: KEY.query_id,
         fingerprint: Fingerprint([2; 16]),
         manifest_version: 1,

@@ -30,6 +30,7 @@ const fn get_address(aggregator: u8) -> AggregatorAddress {
 
 fn create_status(ping_time: Micros) -> Status {
     Status {
+        schedule: None,
         budget_use: None,
         log: None,
         lost_timestamps: Default::default(),

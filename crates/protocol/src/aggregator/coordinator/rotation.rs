@@ -1,0 +1,142 @@
+//! Agrees on the committee's [`Schedule`]: the lowest-numbered working node plans it, and the others copy it.
+//!
+//! Gateways skip a suspected owner's slots at once. The plan only closes the gaps that this leaves, and changes
+//! rarely, because each change moves every slot.
+
+use crate::aggregator::position::Position;
+use crate::message::{Heartbeat, NodeBits};
+use crate::time::{MILLISECOND, Micros, SECOND, select_smallest};
+use crate::timing::estimators::WindowedMinimum;
+use crate::timing::{IDLE_HEARTBEAT_INTERVAL, MIN_MARGIN, Schedule};
+
+/// The time over which the query rate is measured, and the silence after which a peer is left out of the plan.
+const PLANNING_INTERVAL: Micros = 5 * IDLE_HEARTBEAT_INTERVAL / 2;
+/// How far a node's slots may drift from the planner's. Each correction is sent to every member node.
+const PHASE_TOLERANCE: Micros = MILLISECOND;
+
+/// What a peer's heartbeats say.
+#[derive(Clone, Copy, Default)]
+struct PeerReport {
+    expires_at: Micros,
+    decision_time: Option<u32>,
+    schedule: Option<Schedule>,
+    /// The local monotonic clock less the peer's.
+    clock_offset: WindowedMinimum<SECOND, i64>,
+}
+
+pub(super) struct Rotation {
+    local: usize,
+    /// Indexed by aggregator number. The local entry is unused.
+    reports: Vec<PeerReport>,
+    /// On the local clock.
+    pub schedule: Option<Schedule>,
+    /// See [`Heartbeat::decision_time`].
+    pub decision_time: Option<u32>,
+    /// The whole committee's queries since `planned_at`.
+    pub query_count: u64,
+    planned_at: Micros,
+}
+
+impl Rotation {
+    pub fn new(position: Position, now: Micros) -> Self {
+        Self {
+            local: position.aggregator.into(),
+            reports: vec![PeerReport::default(); position.aggregator_count.into()],
+            schedule: None,
+            decision_time: None,
+            query_count: 0,
+            planned_at: now,
+        }
+    }
+
+    /// Takes a heartbeat of `sender`, whose link has a delay of `one_way_time`.
+    pub fn handle_heartbeat(
+        &mut self,
+        sender: u8,
+        heartbeat: &Heartbeat,
+        one_way_time: Micros,
+        now: Micros,
+    ) {
+        let Some(report) = self.reports.get_mut(usize::from(sender)) else {
+            return;
+        };
+        if now >= report.expires_at {
+            // A restarted peer has another clock.
+            *report = PeerReport::default();
+        }
+        let clock_offset = now
+            .wrapping_sub(one_way_time)
+            .wrapping_sub(heartbeat.now.monotonic);
+        report.clock_offset.add_sample(clock_offset as i64, now);
+        report.expires_at = now + PLANNING_INTERVAL;
+        (report.decision_time, report.schedule) = (heartbeat.decision_time, heartbeat.schedule);
+    }
+
+    /// Lists the number and the decision time of each node that can coordinate.
+    fn list_candidates(&self, now: Micros) -> impl Iterator<Item = (usize, Micros)> + Clone {
+        (self.reports.iter().enumerate()).filter_map(move |(number, report)| {
+            let time = if number == self.local {
+                self.decision_time
+            } else {
+                report.decision_time.filter(|_| now < report.expires_at)
+            };
+            Some((number, time?.into()))
+        })
+    }
+
+    /// Copies or plans the schedule. `get_slot_length` takes the committee's queries per second.
+    pub fn update_schedule(
+        &mut self,
+        get_slot_length: impl Fn(u64) -> Option<Micros>,
+        now: Micros,
+    ) {
+        let elapsed = now - self.planned_at;
+        let query_rate = (elapsed >= PLANNING_INTERVAL).then(|| {
+            self.planned_at = now;
+            std::mem::take(&mut self.query_count) * SECOND / elapsed
+        });
+        let planner = self
+            .list_candidates(now)
+            .next()
+            .map_or(self.local, |candidate| candidate.0);
+        if planner != self.local {
+            self.copy_schedule(self.reports[planner]);
+        } else if let Some(query_rate) = query_rate {
+            // A rotation ends only at four fifths of the rate at which it starts.
+            let slot_length = get_slot_length(query_rate)
+                .or_else(|| self.schedule.and(get_slot_length(query_rate * 5 / 4)));
+            self.schedule = slot_length.and_then(|length| self.plan_schedule(length, now));
+        }
+    }
+
+    fn copy_schedule(&mut self, report: PeerReport) {
+        let planned = (report.schedule.zip(report.clock_offset.get()))
+            .map(|(schedule, clock_offset)| schedule.convert_clock(clock_offset));
+        let is_current = (self.schedule.zip(planned))
+            .is_some_and(|(current, planned)| current.is_close_to(&planned, PHASE_TOLERANCE));
+        if !is_current {
+            self.schedule = planned;
+        }
+    }
+
+    /// Gives slots to the nodes that are about as fast as the median one. Small changes keep the current plan.
+    fn plan_schedule(&self, slot_length: Micros, now: Micros) -> Option<Schedule> {
+        let candidates = self.list_candidates(now);
+        let times = candidates.clone().map(|candidate| candidate.1);
+        let median_time = select_smallest(times.clone(), times.count() / 2 + 1)?;
+        let current_owners = self
+            .schedule
+            .map_or(NodeBits::MAX, |schedule| schedule.owners);
+        let owners = candidates.filter(|&(number, time)| {
+            let is_owner = current_owners & (1 << number) != 0;
+            time <= median_time + MIN_MARGIN / if is_owner { 1 } else { 2 }
+        });
+        let current_length = (self.schedule.map(|schedule| schedule.slot_length))
+            .filter(|current| current.abs_diff(slot_length) <= slot_length / 8);
+        Some(Schedule {
+            owners: owners.map(|(number, _)| 1 << number).sum(),
+            slot_length: current_length.unwrap_or(slot_length),
+            phase: 0,
+        })
+    }
+}
