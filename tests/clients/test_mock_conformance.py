@@ -99,6 +99,7 @@ def test_every_option_is_sent_and_a_payment_gets_no_query_id(driver, start_nodes
         "deadline_ms": 150,
         "skip_invalid": True,
         "require_complete": True,
+        "priority": "background",
     }
     created_at = datetime.fromisoformat("2025-01-05T09:30:00.123+01:00")
     driver.run_operation("query", **query, created_at=created_at.isoformat())

@@ -41,8 +41,8 @@ pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
 pub use nilhaven_manifest::Verdict;
 pub use problem::{FieldError, Problem, ProblemCode};
 pub use query::{
-    IdentifierEntry, IdentifierError, IdentifierResult, QueryRequest, QueryResponse, RefusalCause,
-    RefusalResponse, VerdictResponse,
+    IdentifierEntry, IdentifierError, IdentifierResult, Priority, QueryRequest, QueryResponse,
+    RefusalCause, RefusalResponse, VerdictResponse,
 };
 pub use report::{
     Allowance, Category, ReportBatchRequest, ReportBatchResponse, ReportOutcome, ReportPage,

@@ -42,6 +42,7 @@ define_problem_codes! {
     IncompleteBody = "incomplete_body", 400, "The request ended before its body was complete";
     Unauthorized = "unauthorized", 401, "The bearer token is missing or wrong";
     Forbidden = "forbidden", 403, "The bearer token lacks the route's scope";
+    BackgroundDisabled = "background_disabled", 403, "The member has not opted in to background queries";
     NotFound = "not_found", 404, "The resource was not found";
     ReportNotFound = "report_not_found", 404, "No report has this ID";
     ReportRetracted = "report_retracted", 404, "The report was retracted";

@@ -33,6 +33,19 @@ pub struct QueryRequest<I = Identifier> {
     /// If true, a provisional refusal replaces a new verdict that would omit a member.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub require_complete: Option<bool>,
+    /// By default [`Priority::Live`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub priority: Option<Priority>,
+}
+
+/// The class of a query.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    /// A payment waits for the verdict.
+    Live,
+    /// The query has its own quota, and gets only the capacity that live queries leave.
+    Background,
 }
 
 impl Default for QueryRequest {
@@ -45,6 +58,7 @@ impl Default for QueryRequest {
             deadline_ms: None,
             skip_invalid: None,
             require_complete: None,
+            priority: None,
         }
     }
 }

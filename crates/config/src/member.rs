@@ -46,6 +46,10 @@ pub struct MemberConfig {
     /// The most memory for other members' standby tables. Without it, only free memory limits them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby_memory_mib: Option<u32>,
+    /// Whether the node serves background queries, such as those of `nilhaven screen`. They are off because their
+    /// tokens show other members who this member's customers are. See `journal/background-queries.md`.
+    #[serde(default)]
+    pub allow_background_queries: bool,
     /// Marks a node of a test cluster, which alone may have `[injection]`.
     #[serde(default)]
     pub local_cluster: bool,
@@ -173,6 +177,7 @@ impl MemberConfig {
             manifest_dir: get_default_manifest_dir(),
             worker_threads: get_default_worker_threads(),
             standby_memory_mib: None,
+            allow_background_queries: false,
             local_cluster: false,
             http,
             keys: MemberKeyFiles::default(),

@@ -91,10 +91,18 @@ pub trait MemberBackend: NodeBackend {
 
     /// Returns the refusal for a query that arrives now, if the node is shedding load.
     ///
-    /// Called once per query, before its identifiers are normalized. If it returns `None`,
+    /// Called once per live query, before its identifiers are normalized. If it returns `None`,
     /// [`Self::query`] follows without an await in between, unless the request is invalid.
     fn check_admission(&self, _query_id: Uuid) -> Option<QueryOutcome> {
         None
+    }
+
+    /// Takes the place of [`Self::check_admission`] for a background query.
+    fn check_background_admission(
+        &self,
+        _identifier_count: usize,
+    ) -> Result<Option<QueryOutcome>, QueryError> {
+        Err(QueryError::BackgroundDisabled)
     }
 
     /// Returns the provisional refusal for a query whose token [`NodeBackend::find_caller`] could not
@@ -348,6 +356,8 @@ pub struct ValidQuery {
     pub is_retry_only: bool,
     /// Whether a provisional refusal replaces a new verdict that would omit a member.
     pub requires_complete: bool,
+    /// Whether the query has `"priority": "background"`.
+    pub is_background: bool,
 }
 
 /// The answer to a query.
@@ -398,6 +408,11 @@ pub enum QueryError {
     /// The member's quota is exhausted.
     #[error("the member's query or OPRF quota in the manifest is exhausted")]
     QuotaExceeded,
+    /// The node's configuration does not allow background queries.
+    #[error(
+        "background queries show their tokens to the other members; to opt in, set allow_background_queries = true in the configuration of the member's nodes"
+    )]
+    BackgroundDisabled,
 }
 
 /// Why a write was not acknowledged. It may still take effect, and a retry is safe.

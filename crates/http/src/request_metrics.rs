@@ -17,6 +17,8 @@ pub(crate) struct RequestMetrics {
     verdicts: Counter,
     incomplete_verdicts: Counter,
     refusals: [Counter; RefusalCause::ALL.len()],
+    background_verdicts: Counter,
+    background_refusals: [Counter; RefusalCause::ALL.len()],
     query_duration: Histogram,
     responders: Histogram,
     reports: [Counter; ReportOutcome::ALL.len()],
@@ -27,10 +29,13 @@ impl RequestMetrics {
     pub(crate) fn register() -> Self {
         let register_queries =
             |outcome: &'static str| counter!("nilhaven_queries_total", "outcome" => outcome);
+        let register_background = |outcome: &'static str| counter!("nilhaven_background_queries_total", "outcome" => outcome);
         Self {
             verdicts: register_queries("verdict"),
             incomplete_verdicts: counter!("nilhaven_incomplete_verdicts_total"),
             refusals: RefusalCause::ALL.map(|cause| register_queries(cause.as_str())),
+            background_verdicts: register_background("verdict"),
+            background_refusals: RefusalCause::ALL.map(|cause| register_background(cause.as_str())),
             query_duration: histogram!(QUERY_DURATION),
             responders: histogram!(QUERY_RESPONDERS),
             reports: ReportOutcome::ALL
@@ -56,6 +61,14 @@ impl RequestMetrics {
             }
             QueryOutcome::Refusal { cause, .. } => self.refusals[*cause as usize].increment(1),
         }
+    }
+
+    pub(crate) fn record_background_query(&self, outcome: &QueryOutcome) {
+        match outcome {
+            QueryOutcome::Verdict { .. } => &self.background_verdicts,
+            QueryOutcome::Refusal { cause, .. } => &self.background_refusals[*cause as usize],
+        }
+        .increment(1);
     }
 
     /// Records one acknowledged write of any number of reports.

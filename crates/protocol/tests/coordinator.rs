@@ -148,6 +148,7 @@ fn create_query(number: usize) -> MemberQuery {
             share_slacks: Default::default(),
             is_retry_only: false,
             requires_complete: false,
+            is_background: false,
         },
     }
 }
@@ -195,6 +196,7 @@ fn is_prepare_answered(wait: Micros) -> bool {
         ballot: Ballot::default(),
         kind: PrepareKind::Ordinary,
         keys: Vec::new(),
+        background_count: 0,
     }));
     (node.handle_frame(peer, &prepare.encode(), create_now(READY_AT))).unwrap();
     let now = create_now(READY_AT + wait);

@@ -1,9 +1,11 @@
 //! Per-member rate limits.
 
+use nilhaven_crypto::oprf::Element;
 use nilhaven_manifest::MemberId;
 use nilhaven_manifest::testing::generate_consortium;
 use nilhaven_protocol::aggregator::{Quotas, Resource, Usage};
 use nilhaven_protocol::consortium::Consortium;
+use nilhaven_protocol::message::{Allowance, Evaluate};
 use nilhaven_protocol::time::{MILLISECOND, SECOND};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -29,13 +31,24 @@ fn create_consortium(committee_count: u8) -> Consortium {
     Consortium::new(manifest)
 }
 
+fn create_request(allowance: Allowance, element_count: usize, is_bulk: bool) -> Evaluate {
+    Evaluate {
+        request_id: 0,
+        roster: 1,
+        allowance,
+        is_bulk,
+        expires_at: 0,
+        elements: vec![Element::default(); element_count],
+    }
+}
+
 fn count_grants(
     quotas: &mut Quotas,
     consortium: &Consortium,
     times: impl Iterator<Item = u64>,
 ) -> usize {
     times
-        .filter(|&now| quotas.try_charge(consortium, MEMBER, Resource::Queries, 1, now))
+        .filter(|&now| quotas.try_charge_query(consortium, MEMBER, false, now))
         .count()
 }
 
@@ -53,9 +66,26 @@ fn a_burst_is_one_second_of_the_rate_however_long_the_member_was_idle() {
 #[test]
 fn batches_that_exhaust_the_rate_leave_room_for_queries() {
     let (consortium, mut quotas) = (create_consortium(1), Quotas::default());
-    let mut try_charge = |count| quotas.try_charge(&consortium, MEMBER, Resource::Oprf, count, 0);
-    assert_eq!((0..10).filter(|_| try_charge(250)).count(), 2);
-    assert_eq!((0..1000).filter(|_| try_charge(2)).count(), 250);
+    let mut try_charge = |count, is_bulk| {
+        let request = create_request(Allowance::Live, count, is_bulk);
+        quotas.try_charge_evaluation(&consortium, MEMBER, &request, 0)
+    };
+    assert_eq!((0..10).filter(|_| try_charge(250, true)).count(), 2);
+    assert_eq!((0..1000).filter(|_| try_charge(2, false)).count(), 250);
+}
+
+#[test]
+fn background_queries_that_exhaust_their_quota_leave_the_live_one_whole() {
+    let (consortium, mut quotas) = (create_consortium(1), Quotas::default());
+    for (allowance, is_background) in [(Allowance::Background, true), (Allowance::Live, false)] {
+        let request = create_request(allowance, 10, false);
+        let evaluations =
+            (0..500).filter(|_| quotas.try_charge_evaluation(&consortium, MEMBER, &request, 0));
+        assert_eq!(evaluations.count(), 100, "{allowance:?}");
+        let queries =
+            (0..500).filter(|_| quotas.try_charge_query(&consortium, MEMBER, is_background, 0));
+        assert_eq!(queries.count(), 100, "{allowance:?}");
+    }
 }
 
 #[test]
@@ -100,7 +130,15 @@ fn accounts_are_separate_and_a_large_request_is_paid_off_over_time() {
         (MEMBER, Resource::Oprf, 1, 2 * SECOND, false),
         (MEMBER, Resource::Oprf, 1, 2 * SECOND + 1, true),
     ] {
-        let result = quotas.try_charge(&consortium, member, resource, unit_count, now);
+        let mut try_evaluate = |allowance| {
+            let request = create_request(allowance, unit_count, false);
+            quotas.try_charge_evaluation(&consortium, member, &request, now)
+        };
+        let result = match resource {
+            Resource::Oprf => try_evaluate(Allowance::Live),
+            Resource::Import => try_evaluate(Allowance::Import),
+            _ => quotas.try_charge_query(&consortium, member, false, now),
+        };
         assert_eq!(result, is_granted, "{member:?} {resource:?} at {now}");
     }
 }

@@ -105,6 +105,7 @@ class AsyncClient:
         deadline_ms: int | None = None,
         skip_invalid: bool = False,
         require_complete: bool = False,
+        priority: Literal["live", "background"] | None = None,
         traceparent: str | None = None,
     ) -> VerdictResponse | Refusal:
         """Ask the consortium about 1 to 8 identifiers.
@@ -116,6 +117,8 @@ class AsyncClient:
         instead of raising `ProblemError`, unless none is valid.
 
         With `require_complete`, a provisional `Refusal` replaces a verdict that omits a member.
+
+        A query whose `priority` is `"background"` has its own quota, and is shed before live ones.
 
         `traceparent` is sent as the W3C header of that name. A malformed value is ignored.
         """
@@ -129,6 +132,7 @@ class AsyncClient:
             "deadline_ms": deadline_ms,
             "skip_invalid": skip_invalid or None,
             "require_complete": require_complete or None,
+            "priority": priority,
         }
         headers = None
         if traceparent and SENDABLE_TRACEPARENT.fullmatch(traceparent):

@@ -100,6 +100,7 @@ pub(crate) fn write_node_config(
             let injection = build_injection(scoring);
             MemberConfig {
                 local_cluster: injection.is_some(),
+                allow_background_queries: true,
                 scorer: spec.get_scorer(member.0.into()),
                 injection,
                 runtime_dir,

@@ -58,7 +58,11 @@ impl MemberProcess {
 
     /// Queues `request` for a step, or returns false if the admission filter refuses it.
     pub fn read_request(&mut self, request: Request, now: Micros) -> bool {
-        let has_passed = self.driver.node.get_admission_filter().pass_query();
+        let filter = self.driver.node.get_admission_filter();
+        let has_passed = match request.is_background {
+            true => filter.pass_background_query(request.count_identifiers(), now),
+            false => filter.pass_query(),
+        };
         self.queued_requests
             .extend(has_passed.then_some((request, now)));
         has_passed
@@ -70,7 +74,7 @@ impl MemberProcess {
         let Driver { node, costs, .. } = &mut self.driver;
         let count = self.queued_requests.len().min(costs.get_step_query_limit());
         for (request, received_at) in self.queued_requests.drain(..count) {
-            if node.admit_query(received_at, now.monotonic) {
+            if request.is_background || node.admit_query(received_at, now.monotonic) {
                 output.cpu_time += costs.get_query_cost();
                 let ticket = node.start_query(request.create_query(), received_at, now);
                 self.requests.insert(ticket, (request, received_at));

@@ -29,6 +29,8 @@ pub struct Request {
     pub is_retry_only: bool,
     /// Whether it prefers a provisional refusal to an incomplete verdict.
     pub requires_complete: bool,
+    /// Whether it is a background query.
+    pub is_background: bool,
 }
 
 impl Request {
@@ -43,6 +45,7 @@ impl Request {
             is_conflict: false,
             is_retry_only: false,
             requires_complete: false,
+            is_background: false,
         }
     }
 
@@ -53,6 +56,7 @@ impl Request {
             is_conflict,
             is_retry_only: false,
             requires_complete: false,
+            is_background: false,
         });
         requests.find(|request| request.compute_fingerprint() == entry.fingerprint)
     }
@@ -96,6 +100,7 @@ impl Request {
             timeout: None,
             is_retry_only: self.is_retry_only,
             requires_complete: self.requires_complete,
+            is_background: self.is_background,
         }
     }
 

@@ -146,7 +146,7 @@ fn build_query_paths() -> Value {
         QueryIdConflict,
         QueryExpired,
     ])
-    .with_problems(&[QuotaExceeded]);
+    .with_problems(&[BackgroundDisabled, QuotaExceeded]);
     let traffic = Operation::new("getTraffic", "Read this node's query statistics").with_json(
         200,
         "Up to the last 120 seconds.",

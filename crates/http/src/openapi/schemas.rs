@@ -5,8 +5,8 @@ use nilhaven_api::limits::{
     MAX_QUERY_IDENTIFIERS, MAX_REPORT_IDENTIFIERS, MAX_VALUE_BYTES,
 };
 use nilhaven_api::{
-    Allowance, Category, IdentifierType, Maintenance, NodeRole, ProblemCode, QueryForecast,
-    RefusalCause, ReportOutcome, ReportState, Role, UncoveredReason, Verdict,
+    Allowance, Category, IdentifierType, Maintenance, NodeRole, Priority, ProblemCode,
+    QueryForecast, RefusalCause, ReportOutcome, ReportState, Role, UncoveredReason, Verdict,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -140,6 +140,7 @@ fn build_query_schemas() -> Value {
             "type": ["integer", "null"], "minimum": 1, "maximum": MAX_DEADLINE_MS,
             "description": "Shortens this node's wait; it cannot extend it.",
         },
+        "priority": allow_null(describe_enum(&[Priority::Live, Priority::Background])),
         "require_complete": allow_null(describe_type(
             "boolean",
             "Gives a provisional refusal instead of a new verdict that would omit a member.",
@@ -192,6 +193,7 @@ fn build_query_schemas() -> Value {
         "deadline_ms",
         "skip_invalid",
         "require_complete",
+        "priority",
     ];
     json!({
         "QueryRequest": add_example(

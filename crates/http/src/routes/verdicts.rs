@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use nilhaven_api::limits::{MAX_DEADLINE_MS, MAX_QUERY_IDENTIFIERS};
 use nilhaven_api::{
-    FieldError, IdentifierEntry, NormalizedIdentifier, ProblemCode, QueryRequest, QueryResponse,
-    RefusalResponse, Rules, Verdict, VerdictResponse, check_identifier_count, normalize_identifier,
+    FieldError, IdentifierEntry, NormalizedIdentifier, Priority, ProblemCode, QueryRequest,
+    QueryResponse, RefusalResponse, Rules, Verdict, VerdictResponse, check_identifier_count,
+    normalize_identifier,
 };
 use serde_json::value::RawValue;
 use uuid::Uuid;
@@ -23,6 +24,7 @@ struct PreparedQuery {
     /// The request field from which `query_id` has its timestamp.
     timestamp_field: &'static str,
     skipped: SkippedIdentifiers,
+    is_background: bool,
     /// The query to run, or the refusal of a node that is shedding load.
     admission: Result<ValidQuery, QueryOutcome>,
 }
@@ -50,9 +52,14 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         body: &[u8],
         received_at: Instant,
     ) -> Result<Response, Rejection> {
-        let (query_id, outcome, skipped) = self.run_query(body, received_at).await?;
-        self.record_outcome(&outcome, received_at);
-        let response = build_response(query_id, outcome, skipped);
+        let prepared = self.prepare_query(body, received_at)?;
+        let outcome = match prepared.admission {
+            Ok(query) => (self.run_query(query, body).await)
+                .map_err(|error| reject_query(error, prepared.timestamp_field))?,
+            Err(refusal) => refusal,
+        };
+        self.record_outcome(&outcome, prepared.is_background, received_at);
+        let response = build_response(prepared.query_id, outcome, prepared.skipped);
         Ok(create_json_response(&response))
     }
 
@@ -69,37 +76,30 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             Some(_) => Uuid::nil(),
             None => (self.resolver).resolve_query_id(&request, || self.backend.get_unix_ms())?,
         };
-        self.record_outcome(&refusal, received_at);
+        self.record_outcome(&refusal, is_background(&request), received_at);
         let response = build_response(query_id, refusal, Vec::new());
         Ok(create_json_response(&response))
     }
 
-    fn record_outcome(&self, outcome: &QueryOutcome, received_at: Instant) {
+    fn record_outcome(&self, outcome: &QueryOutcome, is_background: bool, received_at: Instant) {
+        // Shedding them is normal, and must not look like refused payments.
+        if is_background {
+            return self.metrics.record_background_query(outcome);
+        }
         let now = Instant::now();
         let latency = now - received_at;
         self.metrics.record_query(outcome, latency);
         self.traffic.record_query(outcome, latency, now);
     }
 
-    async fn run_query(
-        &self,
-        body: &[u8],
-        received_at: Instant,
-    ) -> Result<(Uuid, QueryOutcome, SkippedIdentifiers), Rejection> {
-        let prepared = self.prepare_query(body, received_at)?;
-        let outcome = match prepared.admission {
-            Ok(query) => {
-                let mut result = self.backend.query(query).await;
-                if matches!(result, Err(QueryError::Conflict)) {
-                    result =
-                        Box::pin(self.retry_in_former_forms(body, prepared.query_id, received_at))
-                            .await;
-                }
-                result.map_err(|error| reject_query(error, prepared.timestamp_field))?
+    async fn run_query(&self, query: ValidQuery, body: &[u8]) -> Result<QueryOutcome, QueryError> {
+        let (query_id, received_at) = (query.query_id, query.received_at);
+        match self.backend.query(query).await {
+            Err(QueryError::Conflict) => {
+                Box::pin(self.retry_in_former_forms(body, query_id, received_at)).await
             }
-            Err(refusal) => refusal,
-        };
-        Ok((prepared.query_id, outcome, prepared.skipped))
+            result => result,
+        }
     }
 
     /// Returns the stored answer to the same identifiers in the forms of normalization version 2 or 1.
@@ -124,6 +124,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
                 received_at,
                 is_retry_only: true,
                 requires_complete: false,
+                is_background: is_background(&request),
             };
             match self.backend.query(query).await {
                 Err(QueryError::Conflict) => {}
@@ -140,24 +141,39 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             .resolver
             .resolve_query_id(&request, || self.backend.get_unix_ms())?;
         let mut skipped = Vec::new();
-        let admission = match self.backend.check_admission(query_id) {
+        let (timestamp_field, is_background) =
+            (get_timestamp_field(&request), is_background(&request));
+        let refusal = if is_background {
+            let identifier_count = request.identifiers.len().min(MAX_QUERY_IDENTIFIERS);
+            (self.backend.check_background_admission(identifier_count))
+                .map_err(|error| reject_query(error, timestamp_field))?
+        } else {
+            self.backend.check_admission(query_id)
+        };
+        let admission = match refusal {
             Some(refusal) => Err(refusal),
             None => Ok(ValidQuery {
                 query_id,
                 identifiers: normalize_query(&request, &mut skipped)?,
                 is_retry_only: false,
                 requires_complete: request.require_complete == Some(true),
+                is_background,
                 deadline,
                 received_at,
             }),
         };
         Ok(PreparedQuery {
             query_id,
-            timestamp_field: get_timestamp_field(&request),
+            timestamp_field,
             skipped,
+            is_background,
             admission,
         })
     }
+}
+
+fn is_background(request: &QueryRequest<&RawValue>) -> bool {
+    request.priority == Some(Priority::Background)
 }
 
 fn get_timestamp_field(request: &QueryRequest<&RawValue>) -> &'static str {
@@ -273,6 +289,7 @@ fn reject_query(error: QueryError, timestamp_field: &str) -> Rejection {
         QueryError::Conflict => (ProblemCode::QueryIdConflict, "identifiers"),
         QueryError::Expired => (ProblemCode::QueryExpired, timestamp_field),
         QueryError::InFuture => (ProblemCode::QueryIdInFuture, timestamp_field),
+        QueryError::BackgroundDisabled => (ProblemCode::BackgroundDisabled, "priority"),
         QueryError::QuotaExceeded => {
             return Rejection::new(ProblemCode::QuotaExceeded, error.to_string());
         }

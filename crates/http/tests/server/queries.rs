@@ -366,3 +366,13 @@ async fn an_error_does_not_repeat_an_identifier_that_is_sent_as_a_key() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_background_query_needs_the_members_consent_and_a_live_one_does_not() {
+    let node = TestNode::start_member().await;
+    let send_query =
+        |priority| node.send_request(ROUTE, create_query(json!({"priority": priority})));
+    assert_eq!(send_query("live").await.status, 200);
+    (send_query("background").await).assert_problem(403, "background_disabled", Some("priority"));
+    (send_query("low").await).assert_problem(422, "invalid_request", Some("priority"));
+}

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use nilhaven_client::api::{
-    Identifier, IdentifierEntry, IdentifierType, QueryRequest, QueryResponse, Verdict,
+    Identifier, IdentifierEntry, IdentifierType, Priority, QueryRequest, QueryResponse, Verdict,
     VerdictResponse,
 };
 use uuid::Uuid;
@@ -96,6 +96,9 @@ pub struct QueryArgs {
     /// Get a provisional refusal instead of a verdict that omits a member.
     #[arg(long)]
     require_complete: bool,
+    /// Use the background quota, and only the capacity that live queries leave.
+    #[arg(long)]
+    background: bool,
     /// Print the response of the HTTP API.
     #[arg(long)]
     json: bool,
@@ -118,6 +121,7 @@ pub fn run_query(args: QueryArgs) -> anyhow::Result<()> {
         deadline_ms: args.deadline_ms,
         skip_invalid: args.skip_invalid.then_some(true),
         require_complete: args.require_complete.then_some(true),
+        priority: args.background.then_some(Priority::Background),
     };
     let response = block_on(async { Ok(client.query(&request).await?) })?;
     print_result(args.json, &response, &format_response(&request, &response)?)

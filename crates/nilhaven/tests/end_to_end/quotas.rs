@@ -98,6 +98,39 @@ fn exhaust_allowance(cluster: &TestCluster, allowance: &str) {
 }
 
 #[test]
+fn background_queries_exhaust_only_their_own_quota() {
+    let cluster = start_with_quotas(QuotaChange {
+        queries_per_s: Some(4),
+        oprf_per_s: Some(40),
+        ..QuotaChange::default()
+    });
+    let send_background_query = |identifier_count| {
+        let names = Vec::from_iter((0..identifier_count).map(|_| uuid::Uuid::now_v7().to_string()));
+        let mut query = build_query(&Vec::from_iter(names.iter().map(String::as_str)));
+        query["priority"] = "background".into();
+        cluster.query_once("m00-0", &query)
+    };
+    // The first exhausts the quota of queries, and the second that of evaluations.
+    for identifier_count in [1, 8] {
+        wait_until("status 429", || {
+            let statuses = std::thread::scope(|scope| {
+                let threads = [(); 8]
+                    .map(|()| scope.spawn(|| send_background_query(identifier_count).status));
+                threads.map(|thread| thread.join().unwrap())
+            });
+            statuses.contains(&429).then_some(()).ok_or(statuses)
+        });
+        let name = format!("payee-{identifier_count}");
+        let response = cluster.query_once("m00-0", &build_query(&[&name]));
+        assert_eq!(response.status, 200, "{response:?}");
+    }
+    let logs = read_audit_logs(&cluster);
+    let count_refusals = |resource| sum_usage(&logs, "m00", resource, "refused");
+    assert!(count_refusals("background_queries") + count_refusals("background_oprf") >= 2);
+    assert_eq!((count_refusals("queries"), count_refusals("oprf")), (0, 0));
+}
+
+#[test]
 fn query_quota_refuses_only_its_member_and_the_audit_log_records_it() {
     let cluster = start_with_quotas(QuotaChange {
         queries_per_s: Some(1),

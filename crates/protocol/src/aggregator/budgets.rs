@@ -17,7 +17,7 @@ const DAY: Micros = 86_400 * SECOND;
 /// The elements that count against one member's budgets. It must be kept across restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BudgetUse {
-    /// The live elements that time has not yet refunded.
+    /// The live and background elements that time has not yet refunded.
     pub daily: f64,
     /// All import elements.
     pub import: f64,
@@ -86,6 +86,8 @@ impl Budgets {
         let (mut used, budget) = self.compute_use(consortium, member, now)?;
         let (counter, limit) = match allowance {
             Allowance::Live => (&mut used.daily, budget.per_day),
+            // The other half holds a whole day of the declared volume, so live traffic is never refused for these.
+            Allowance::Background => (&mut used.daily, budget.per_day / 2),
             Allowance::Import => (&mut used.import, budget.import_total),
         };
         // Each of the organization's nodes sees its committee's share of the member's requests.
@@ -168,6 +170,16 @@ mod tests {
             charge(nilhaven_manifest::MAX_MEMBER_NODES.into(), now);
         }
         charge(2 * 1_000 / 4, 7 * DAY);
+    }
+
+    #[test]
+    fn background_queries_leave_half_of_the_daily_budget() {
+        let consortium =
+            &Consortium::new(generate_consortium(2, 3, 2, 2, &mut rand::rng()).manifest);
+        let mut budgets = Budgets::default();
+        let counts = [Allowance::Background, Allowance::Live]
+            .map(|allowance| exhaust_budget(&mut budgets, consortium, allowance, DAY));
+        assert_eq!(counts, [60, 60]);
     }
 
     #[test]

@@ -9,13 +9,17 @@ use nilhaven_manifest::NodeId;
 
 use super::node::AggregatorJobOutput;
 use crate::consortium::GRACE_PERIOD;
-use crate::message::{AggregatorMessage, Evaluate, MAX_MERGED_ELEMENTS, Outbox, Rejection};
+use crate::message::{
+    AggregatorMessage, Allowance, Evaluate, MAX_MERGED_ELEMENTS, Outbox, Rejection,
+};
 use crate::node::{Job, JobKind};
 use crate::time::Micros;
 use crate::timing::MAX_MARGIN;
 
 /// The most elements of one priority that wait for a thread: about a second of one core's work.
 const MAX_QUEUED_ELEMENTS: usize = 65_536;
+/// The number from which background queries are shed. A live query behind them is still in time.
+const MAX_ELEMENTS_BEFORE_BACKGROUND: usize = MAX_QUEUED_ELEMENTS / 32;
 
 struct QueuedRequest {
     gateway: NodeId,
@@ -95,11 +99,15 @@ impl OprfServer {
         while self.key_shares.len() > 1 && now >= self.erase_at {
             self.key_shares.pop_first();
         }
-        let queue = &mut self.queues[usize::from(message.is_bulk())];
+        let queue = &mut self.queues[usize::from(message.is_bulk)];
+        let element_limit = match message.allowance {
+            Allowance::Background => MAX_ELEMENTS_BEFORE_BACKGROUND,
+            Allowance::Live | Allowance::Import => MAX_QUEUED_ELEMENTS,
+        };
         let request = QueuedRequest { gateway, message };
         if !is_granted {
             request.send_reply(Err(Rejection::QuotaExceeded), self.queue_time, outbox);
-        } else if queue.element_count >= MAX_QUEUED_ELEMENTS {
+        } else if queue.element_count >= element_limit {
             request.send_reply(Err(Rejection::Overloaded), self.queue_time, outbox);
         } else {
             queue.element_count += request.message.elements.len();

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::budgets::Budgets;
 use crate::consortium::Consortium;
-use crate::message::{Allowance, MAX_MERGED_ELEMENTS};
+use crate::message::{Allowance, Evaluate};
 use crate::time::{Micros, SECOND};
 
 /// What a quota limits.
@@ -20,6 +20,20 @@ pub enum Resource {
     Oprf,
     /// OPRF evaluations for imports.
     Import,
+    /// Background queries submitted to a coordinator. They have their own account, with the rate of [`Self::Queries`].
+    BackgroundQueries,
+    /// OPRF evaluations for background queries, likewise with the rate of [`Self::Oprf`].
+    BackgroundOprf,
+}
+
+impl Resource {
+    /// Returns the resource to which a query is charged.
+    pub fn for_query(is_background: bool) -> Self {
+        match is_background {
+            true => Self::BackgroundQueries,
+            false => Self::Queries,
+        }
+    }
 }
 
 impl From<Allowance> for Resource {
@@ -27,6 +41,7 @@ impl From<Allowance> for Resource {
         match allowance {
             Allowance::Live => Self::Oprf,
             Allowance::Import => Self::Import,
+            Allowance::Background => Self::BackgroundOprf,
         }
     }
 }
@@ -63,56 +78,62 @@ impl Quotas {
     /// A member may run this far ahead of its rate.
     const BURST: Micros = SECOND;
 
-    /// Charges `unit_count` units and returns true, or returns false if the rate or the budget is used up.
-    pub fn try_charge(
+    /// Charges one query and returns true, or returns false if the rate is used up.
+    pub fn try_charge_query(
         &mut self,
         consortium: &Consortium,
         member: MemberId,
-        resource: Resource,
-        unit_count: usize,
+        is_background: bool,
         now: Micros,
     ) -> bool {
-        let is_granted = match resource {
-            Resource::Queries => self.debit(consortium, member, resource, unit_count, now),
-            Resource::Oprf => {
-                self.debit_elements(consortium, member, Allowance::Live, unit_count, now)
-            }
-            Resource::Import => {
-                self.debit_elements(consortium, member, Allowance::Import, unit_count, now)
-            }
-        };
+        let resource = Resource::for_query(is_background);
+        let is_granted = self.debit(consortium, member, resource, 1, now);
+        self.record_usage(member, resource, 1, is_granted);
+        is_granted
+    }
+
+    /// Charges `request` to both the rate and the budget and returns true, or charges neither.
+    pub fn try_charge_evaluation(
+        &mut self,
+        consortium: &Consortium,
+        member: MemberId,
+        request: &Evaluate,
+        now: Micros,
+    ) -> bool {
+        let (resource, element_count) = (request.allowance.into(), request.elements.len());
+        // A batch of reports leaves half of the burst to queries and single reports.
+        let is_yielding = request.is_bulk
+            && resource == Resource::Oprf
+            && (self.accounts.get(&(member, resource)))
+                .is_some_and(|account| account.paid_until_ns >= (now + Self::BURST / 2) * 1000);
+        let used = (self.budgets)
+            .check_request(consortium, member, request.allowance, element_count, now)
+            .filter(|_| {
+                !is_yielding && self.debit(consortium, member, resource, element_count, now)
+            });
+        if let Some(used) = used {
+            self.budgets.set_use(member, used, now);
+        }
+        self.record_usage(member, resource, element_count, used.is_some());
+        used.is_some()
+    }
+
+    fn record_usage(
+        &mut self,
+        member: MemberId,
+        resource: Resource,
+        unit_count: usize,
+        is_granted: bool,
+    ) {
         let usage = &mut self.accounts.entry((member, resource)).or_default().usage;
         *(if is_granted {
             &mut usage.granted
         } else {
             &mut usage.refused
         }) += unit_count as u64;
-        is_granted
     }
 
-    /// Charges both the rate and the budget, or neither.
-    fn debit_elements(
-        &mut self,
-        consortium: &Consortium,
-        member: MemberId,
-        allowance: Allowance,
-        element_count: usize,
-        now: Micros,
-    ) -> bool {
-        let Some(used) =
-            self.budgets
-                .check_request(consortium, member, allowance, element_count, now)
-        else {
-            return false;
-        };
-        let is_granted = self.debit(consortium, member, allowance.into(), element_count, now);
-        if is_granted {
-            self.budgets.set_use(member, used, now);
-        }
-        is_granted
-    }
-
-    /// Like [`Self::try_charge`], for units that another node serves and records.
+    /// Charges `unit_count` units to the rate without recording them, or returns false if it is used up.
     pub(super) fn debit(
         &mut self,
         consortium: &Consortium,
@@ -126,26 +147,23 @@ impl Quotas {
         };
         let quotas = &consortium.manifest.members[member_index].quotas;
         let rate = u64::from(match resource {
-            Resource::Queries => quotas.queries_per_s,
-            Resource::Oprf => quotas.oprf_per_s,
+            Resource::Queries | Resource::BackgroundQueries => quotas.queries_per_s,
+            Resource::Oprf | Resource::BackgroundOprf => quotas.oprf_per_s,
             Resource::Import => quotas.import_per_s,
         });
         let account = self.accounts.entry((member, resource)).or_default();
-        // A batch of reports leaves half of the burst to queries and single reports.
-        let is_batch = resource == Resource::Oprf && unit_count > MAX_MERGED_ELEMENTS;
-        let burst = if is_batch {
-            Self::BURST / 2
-        } else {
-            Self::BURST
-        };
-        if rate == 0 || account.paid_until_ns >= (now + burst) * 1000 {
+        if rate == 0 || account.paid_until_ns >= (now + Self::BURST) * 1000 {
             return false;
         }
         // Each committee sees its share of a member's traffic, and grants that share of the rate.
         // A committee serves OPRF requests as soon as it has addresses, but queries only once routed.
         let committee_count = match resource {
-            Resource::Queries => consortium.manifest.get_committee_count_at(self.unix_ms),
-            Resource::Oprf | Resource::Import => consortium.manifest.committee_count(),
+            Resource::Queries | Resource::BackgroundQueries => {
+                consortium.manifest.get_committee_count_at(self.unix_ms)
+            }
+            Resource::Oprf | Resource::BackgroundOprf | Resource::Import => {
+                consortium.manifest.committee_count()
+            }
         };
         let units = unit_count as u64 * u64::from(committee_count);
         account.paid_until_ns =

@@ -19,7 +19,7 @@ use crate::value::{Ballot, MemberCounts};
 
 /// The most blinded elements in one OPRF request.
 pub const MAX_ELEMENTS: usize = 512;
-/// The most elements in a request that merges concurrent queries. A larger request yields to these.
+/// The most elements in a request that merges concurrent queries.
 pub const MAX_MERGED_ELEMENTS: usize = 64;
 
 /// The most successors of a query.
@@ -202,6 +202,8 @@ pub enum Allowance {
     Live,
     /// Bulk imports, which yield to live traffic.
     Import,
+    /// Background queries, which are shed before live traffic.
+    Background,
 }
 
 /// Asks for a partial OPRF evaluation.
@@ -213,18 +215,13 @@ pub struct Evaluate {
     pub roster: u32,
     /// The quota to charge.
     pub allowance: Allowance,
+    /// Whether the request yields to those of queries, as imports and batches of reports do.
+    pub is_bulk: bool,
     /// When the gateway stops waiting, on the receiver's monotonic clock.
     pub expires_at: Micros,
     /// The blinded identifiers.
     #[serde(with = "packed")]
     pub elements: Vec<Element>,
-}
-
-impl Evaluate {
-    /// Returns whether the request yields to those of queries.
-    pub fn is_bulk(&self) -> bool {
-        self.allowance == Allowance::Import || self.elements.len() > MAX_MERGED_ELEMENTS
-    }
 }
 
 /// Asks a coordinator to decide a query.
@@ -245,6 +242,8 @@ pub struct Submit {
     pub requires_complete: bool,
     /// The slot for which the query waits, on the receiver's monotonic clock.
     pub batch_at: Option<Micros>,
+    /// Whether the query is charged to the background quota, and shed before live ones. Batches do not show it.
+    pub is_background: bool,
     /// The last moment that leaves time for hops 6 and 7, on the receiver's monotonic clock.
     pub cut_off: Micros,
     /// When the gateway stops waiting, on the receiver's monotonic clock.

@@ -116,7 +116,7 @@ impl Message {
     /// because it serves a query or is repeated by then.
     fn is_expiring(&self) -> bool {
         match self {
-            Self::Member(MemberMessage::Evaluate(request)) => !request.is_bulk(),
+            Self::Member(MemberMessage::Evaluate(request)) => !request.is_bulk,
             Self::Aggregator(AggregatorMessage::Evaluated {
                 result: Ok(elements),
                 ..

@@ -143,6 +143,8 @@ pub struct Prepare {
     pub kind: PrepareKind,
     /// The registers.
     pub keys: Vec<QueryKey>,
+    /// How many of the last `keys` are those of background queries, which peers debit to another quota.
+    pub background_count: u16,
 }
 
 /// How a [`Prepare`] treats other coordinators.

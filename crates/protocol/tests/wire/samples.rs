@@ -61,6 +61,7 @@ pub fn create_submit() -> Submit {
         share_slacks: [25, 0, 3, 25, 0, 0, 0, 0, 0],
         is_retry_only: true,
         requires_complete: true,
+        is_background: true,
     }
 }
 
@@ -68,6 +69,7 @@ pub fn create_evaluate() -> Evaluate {
     Evaluate {
         request_id: 7,
         allowance: Allowance::Import,
+        is_bulk: true,
         expires_at: 194_000,
         roster: 1,
         elements: vec![[[0x44; 32]; 3]],
@@ -251,6 +253,7 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
         timeout: Some(100_000),
         is_retry_only: true,
         requires_complete: true,
+        is_background: true,
     };
     let verdict = Outcome::Verdict {
         identifiers: smallvec![(
@@ -430,6 +433,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
             roster: 1,
             kind,
             keys: vec![KEY],
+            background_count: 0,
         })
     }));
     messages.push(AcceptorMessage::Accept(create_accept().into()));

@@ -237,6 +237,18 @@ impl MemberBackend for Node {
         Some(self.create_refusal(RefusalCause::Overloaded))
     }
 
+    fn check_background_admission(
+        &self,
+        identifier_count: usize,
+    ) -> Result<Option<QueryOutcome>, QueryError> {
+        if !self.allows_background_queries {
+            return Err(QueryError::BackgroundDisabled);
+        }
+        let has_passed =
+            (self.admission_filter).pass_background_query(identifier_count, read_monotonic());
+        Ok((!has_passed).then(|| self.create_refusal(RefusalCause::Overloaded)))
+    }
+
     fn refuse_unconfirmed_query(&self) -> Option<QueryOutcome> {
         // There is no copy of `min_responders` before the first admitted query.
         let versions = self.manifests.get_versions();

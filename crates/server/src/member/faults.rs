@@ -234,7 +234,7 @@ pub fn describe_slow_votes(time: Option<Micros>) -> String {
 fn describe_migration_stall(allowance: Allowance) -> String {
     let (cause, option) = match allowance {
         Allowance::Import => ("the import budget is spent", "--import-identifiers"),
-        Allowance::Live => (
+        Allowance::Live | Allowance::Background => (
             "half of the daily OPRF budget is spent",
             "--identifiers-per-day",
         ),

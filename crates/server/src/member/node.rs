@@ -52,6 +52,7 @@ pub struct Node {
     pub agreed_clock: Arc<AgreedClock>,
     pub manifests: Arc<Manifests<MemberSecrets>>,
     pub admission_filter: Arc<AdmissionFilter>,
+    pub allows_background_queries: bool,
     pub queries: Queries,
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
     pub chunk_scheduler: ChunkScheduler,
@@ -159,6 +160,8 @@ impl Node {
         state.restore_log_record(load_log_record(&config.manifest_dir, aggregator_count));
         let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
         let admission_filter = Arc::clone(state.get_admission_filter());
+        let queries = Queries::default();
+        queries.state_copy.copy_state(&state, read_clocks());
         let driver = Driver::new(state, network);
         let node = Arc::new(Self {
             log_record_change: Arc::default(),
@@ -172,7 +175,8 @@ impl Node {
             ),
             driver,
             admission_filter,
-            queries: Queries::default(),
+            allows_background_queries: config.allow_background_queries,
+            queries,
             tokenizations: Arc::default(),
             chunk_scheduler: ChunkScheduler::default(),
             query_runtime: tokio::runtime::Handle::current(),

@@ -33,7 +33,7 @@ impl Node {
         let versions = self.manifests.get_versions();
         let manifest = &versions.get_newest().manifest;
         let quota = (manifest.get_member(self.member)).map_or(0, |entry| match allowance {
-            Allowance::Live => entry.quotas.oprf_per_s,
+            Allowance::Live | Allowance::Background => entry.quotas.oprf_per_s,
             Allowance::Import => entry.quotas.import_per_s,
         });
         let rate = quota as usize / usize::from(manifest.committee_count());
@@ -90,6 +90,7 @@ impl Node {
             timeout: query.deadline.map(|timeout| timeout.as_micros() as Micros),
             is_retry_only: query.is_retry_only,
             requires_complete: query.requires_complete,
+            is_background: query.is_background,
         };
         let had_committee_time = self.has_committee_time();
         let (reply_sender, receiver) = oneshot::channel();

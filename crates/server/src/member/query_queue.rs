@@ -56,7 +56,10 @@ impl QueryTable {
         let query_count = self.backlog.len().min(MAX_QUERIES_PER_STEP);
         for queued in self.backlog.drain(..query_count) {
             let (query, received_at) = (queued.query, queued.received_at);
-            if query.is_retry_only || state.admit_query(received_at, now.monotonic) {
+            if query.is_retry_only
+                || query.is_background
+                || state.admit_query(received_at, now.monotonic)
+            {
                 let ticket = state.start_query(query, received_at, now);
                 self.reply_senders.insert(ticket, queued.reply_sender);
             } else {

@@ -39,7 +39,7 @@ impl Node {
         let reports = self.tokenize_reports(reports, allowance).await?;
         let outcomes = match allowance {
             _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
-            Allowance::Live => self.store.save_reports(reports).await,
+            Allowance::Live | Allowance::Background => self.store.save_reports(reports).await,
             Allowance::Import => self.store.import_reports(reports).await,
         };
         outcomes.map_err(convert_write_error)

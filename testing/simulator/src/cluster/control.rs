@@ -317,6 +317,7 @@ impl Cluster {
                 share_slacks: Default::default(),
                 is_retry_only: false,
                 requires_complete: false,
+                is_background: false,
             };
             if !proposer.join_query(request.key, 0, &submit) {
                 proposer.start_query(request.key, 0, &submit, now);

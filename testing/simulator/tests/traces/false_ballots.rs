@@ -74,6 +74,7 @@ fn the_highest_ballots_do_not_stop_the_committee() {
                     ballot,
                     kind: PrepareKind::Ordinary,
                     keys: vec![create_request(&cluster, 0).key],
+                    background_count: 0,
                 }),
                 wrap_request(RecoveryRequest::SyncEpoch(ballot.epoch, None)),
                 wrap_request(RecoveryRequest::Fence(ballot.epoch)),

@@ -137,6 +137,7 @@ impl<'a> MockHolder<'a> {
             sealed_tokens: labels.iter().zip(tokens).map(seal_token).collect(),
             is_retry_only: false,
             requires_complete: false,
+            is_background: false,
             cut_off: self.coordinator_time + QUERY_DEADLINE / 2,
             expires_at: self.coordinator_time + QUERY_DEADLINE,
             failed_coordinators: 0,

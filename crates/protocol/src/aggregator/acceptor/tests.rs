@@ -248,6 +248,7 @@ impl Committee {
             ballot,
             kind: PrepareKind::Ordinary,
             keys: vec![key],
+            background_count: 0,
         });
         let take_exception = |(node, vote)| match vote {
             Message::Coordinator(CoordinatorMessage::Promise(mut promise)) => {

@@ -156,6 +156,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             share_slacks: Default::default(),
             is_retry_only: false,
             requires_complete: false,
+            is_background: false,
         },
     };
 

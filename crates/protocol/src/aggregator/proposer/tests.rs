@@ -47,6 +47,7 @@ fn create_submit(failed_coordinators: NodeBits) -> Submit {
         share_slacks: Default::default(),
         is_retry_only: false,
         requires_complete: false,
+        is_background: false,
     }
 }
 

@@ -87,6 +87,7 @@ impl KeyChecks {
                 request_id,
                 roster,
                 allowance: Allowance::Live,
+                is_bulk: false,
                 expires_at: Micros::MAX,
                 elements: vec![element],
             };

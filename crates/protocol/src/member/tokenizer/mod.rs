@@ -82,13 +82,20 @@ pub(super) enum Purpose {
     Report,
     /// Like [`Self::Report`], under the import quota.
     Import,
+    /// Like [`Self::Query`], under the background quota. Its identifiers would only evict others from a cache.
+    Background,
 }
 
 impl Purpose {
+    /// Returns whether the tokens are those of a query, and so have its deadline.
+    pub fn is_query(self) -> bool {
+        matches!(self, Self::Query | Self::Background)
+    }
+
     /// Returns the most identifiers in a request, which leaves room for its check element.
     fn get_request_size(self) -> usize {
         match self {
-            Self::Query => MAX_MERGED_ELEMENTS - 1,
+            Self::Query | Self::Background => MAX_MERGED_ELEMENTS - 1,
             Self::Report | Self::Import => MAX_ELEMENTS - 1,
         }
     }
@@ -129,7 +136,7 @@ pub(super) struct Tokenizer {
     pool: Arc<BlindPool>,
     pub key_checks: KeyChecks,
     /// Indexed by [`Purpose`].
-    sources: [TokenSource; 3],
+    sources: [TokenSource; 4],
     /// By request ID.
     requests: BTreeMap<u64, Box<Request>>,
     /// The requests that have something to do in this step.
@@ -148,9 +155,9 @@ fn create_pool(manifest: &Manifest) -> Arc<BlindPool> {
 }
 
 /// Returns the cache capacity of each [`Purpose`].
-fn get_cache_capacities(tuning: &Tuning) -> [usize; 3] {
+fn get_cache_capacities(tuning: &Tuning) -> [usize; 4] {
     let capacity = tuning.token_cache_capacity as usize;
-    [capacity, capacity.min(REPORT_CACHE_CAPACITY), 0]
+    [capacity, capacity.min(REPORT_CACHE_CAPACITY), 0, 0]
 }
 
 impl Tokenizer {
@@ -317,7 +324,7 @@ impl Tokenizer {
                 Progress::WaitUntil(time) => self.request_timeouts.push((request_id, time)),
                 Progress::MustRestart => self.restart_request(request_id, context),
                 Progress::Finished(result) => {
-                    if request.purpose == Purpose::Query {
+                    if request.purpose.is_query() {
                         let earliest_end =
                             request.started_at + context.pacing.path.quorum_round_trip;
                         (context.congestion)

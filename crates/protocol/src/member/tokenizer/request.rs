@@ -135,6 +135,7 @@ impl Request {
             JobResult::Blinded(blinds, elements) => {
                 let (allowance, timeout) = match self.purpose {
                     Purpose::Query => (Allowance::Live, GATEWAY_TIMEOUT),
+                    Purpose::Background => (Allowance::Background, GATEWAY_TIMEOUT),
                     Purpose::Report => (Allowance::Live, REPORT_TIMEOUT),
                     Purpose::Import => (Allowance::Import, REPORT_TIMEOUT),
                 };
@@ -142,6 +143,9 @@ impl Request {
                     request_id: self.request_id,
                     roster: self.roster,
                     allowance,
+                    is_bulk: self.purpose == Purpose::Import
+                        || (self.purpose == Purpose::Report
+                            && elements.len() > MAX_MERGED_ELEMENTS),
                     expires_at: now + timeout,
                     elements,
                 };
@@ -222,7 +226,7 @@ impl Request {
     ) {
         let (request_id, identifiers) = (self.request_id, std::mem::take(&mut self.identifiers));
         // A report's caller waits for as long as its job does.
-        let expires_at = (self.purpose == Purpose::Query).then_some(now + GATEWAY_TIMEOUT);
+        let expires_at = self.purpose.is_query().then_some(now + GATEWAY_TIMEOUT);
         context.jobs.push_back(Job {
             kind,
             item_count: identifiers.len(),

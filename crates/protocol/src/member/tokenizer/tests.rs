@@ -227,7 +227,7 @@ fn token_cache_capacity_of_zero_disables_every_cache() {
         token_cache_capacity: 0,
         ..Tuning::default()
     };
-    assert_eq!(super::get_cache_capacities(&tuning), [0; 3]);
+    assert_eq!(super::get_cache_capacities(&tuning), [0; 4]);
 }
 
 #[test]

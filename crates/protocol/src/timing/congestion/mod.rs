@@ -1,11 +1,13 @@
 //! The limit on a gateway's queries in flight. `journal/admission-window.md` has the measurements behind it.
 
+mod background;
 #[cfg(test)]
 mod tests;
 mod window;
 
 use std::sync::Arc;
 
+use self::background::{BackgroundFeedback, BackgroundRate};
 use self::window::{DRAIN_TIME, Feedback, MIN_WINDOW, Window};
 use super::estimators::StandingDelay;
 use super::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE, STALL_TIMEOUT};
@@ -62,6 +64,7 @@ pub(crate) struct CongestionController {
     pub filter: Arc<AdmissionFilter>,
     target: Micros,
     window: Option<Window>,
+    background_rate: BackgroundRate,
     /// Of hops 1 and 2, with the gateway's own queues.
     evaluation_delay: StandingDelay,
     /// How long the newest query has waited for a step, if one has come since the last update. It shows a
@@ -92,9 +95,13 @@ pub(crate) struct CongestionController {
 impl CongestionController {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
-            filter: Arc::new(AdmissionFilter::new(MAX_QUERY_COUNT as u32)),
+            filter: Arc::new(AdmissionFilter::new(
+                MAX_QUERY_COUNT as u32,
+                background::INITIAL_RATE,
+            )),
             target: Micros::from(tuning.max_standing_delay_ms) * MILLISECOND,
             window: None,
+            background_rate: BackgroundRate::default(),
             evaluation_delay: StandingDelay::default(),
             step_wait: 0,
             query_delay: StandingDelay::default(),
@@ -190,7 +197,17 @@ impl CongestionController {
         self.query_delay.add_sample(delay, now);
     }
 
-    /// Takes a query that cannot meet its deadline.
+    /// Takes the end of a background query. `is_lost` says whether it was shed or has timed out.
+    pub fn observe_background_outcome(&mut self, is_lost: bool) {
+        self.background_rate.observe_outcome(is_lost);
+    }
+
+    /// Returns the identifiers per second that background queries may have, or `None` during an overload.
+    pub fn get_background_rate(&self) -> Option<f64> {
+        (self.window.is_none()).then_some(self.background_rate.per_second)
+    }
+
+    /// Takes a live query that cannot meet its deadline.
     pub fn observe_timeout(&mut self, now: Micros) {
         self.timeouts.count += 1;
         // Its real delay is unknown, and one that was submitted late would show none.
@@ -270,6 +287,12 @@ impl CongestionController {
             self.scarce_until = now + SCARCITY_TIME;
         }
         self.filter.set_spare_capacity(now >= self.scarce_until);
+        let background_feedback = BackgroundFeedback {
+            has_queue: self.window.is_some() || load > SPARE_LOAD || has_timeouts,
+            has_refused: self.filter.take_background_refusal(),
+        };
+        (self.background_rate).adjust_rate(&background_feedback, elapsed);
+        self.filter.set_background_rate(self.get_background_rate());
         if let Some(window) = &mut self.window {
             let pace = window.size / path_seconds;
             let burst = MIN_WINDOW + pace * convert_to_seconds(UPDATE_INTERVAL / 2);

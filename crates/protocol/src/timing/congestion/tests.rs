@@ -13,6 +13,9 @@ const PATH_TIME: Micros = 120 * MILLISECOND;
 #[derive(Debug, Default)]
 struct Counts {
     refusal_count: usize,
+    /// The admitted background queries, each with one identifier.
+    background_count: usize,
+    timeout_count: usize,
     /// The answers within the deadline, over the queue's capacity.
     served_fraction: f64,
     longest_wait: Micros,
@@ -26,6 +29,7 @@ struct Model {
     /// The wait and the end of each query that has left the queue.
     submitted: VecDeque<(Micros, Micros)>,
     capacity_per_ms: usize,
+    background_per_ms: usize,
     /// What the later hops take in addition, whatever the rate.
     sync_time: Micros,
     now: Micros,
@@ -38,6 +42,7 @@ impl Model {
             queue: VecDeque::new(),
             submitted: VecDeque::new(),
             capacity_per_ms: CAPACITY_PER_MS,
+            background_per_ms: 0,
             sync_time: 0,
             now: 0,
         }
@@ -52,6 +57,12 @@ impl Model {
         for _ in 0..duration_ms {
             self.now += MILLISECOND;
             let now = self.now;
+            for _ in 0..self.background_per_ms {
+                if self.controller.filter.pass_background_query(1, now) {
+                    self.queue.push_back(now);
+                    counts.background_count += 1;
+                }
+            }
             for _ in 0..count_per_ms {
                 if self.controller.filter.pass_query()
                     && self.controller.admit_query(self.count_queries(), now, now)
@@ -66,6 +77,7 @@ impl Model {
                 .pop_front_if(|arrived_at| now >= *arrived_at + GATEWAY_TIMEOUT)
                 .is_some()
             {
+                counts.timeout_count += 1;
                 self.controller.observe_timeout(now);
             }
             for arrived_at in self
@@ -84,6 +96,7 @@ impl Model {
                     counts.served_fraction += 1.0 / (CAPACITY_PER_MS * duration_ms) as f64;
                     self.controller.observe_answer(delay, now);
                 } else {
+                    counts.timeout_count += 1;
                     self.controller.observe_timeout(now);
                 }
             }
@@ -179,4 +192,34 @@ fn spare_capacity_ends_before_the_first_refusal_and_returns_after_the_queue() {
     assert!(!model.controller.has_spare_capacity());
     model.offer_queries(CAPACITY_PER_MS - 1, 2_000);
     assert!(model.controller.has_spare_capacity());
+}
+
+#[test]
+fn a_flood_of_background_queries_gets_the_spare_capacity_and_costs_no_live_query() {
+    for live_per_ms in [0, 3, 6, 9] {
+        let mut model = Model::new();
+        model.offer_queries(live_per_ms, 3_000);
+        model.background_per_ms = 100;
+        let counts = model.offer_queries(live_per_ms, 30_000);
+        assert_eq!(
+            (counts.refusal_count, counts.timeout_count),
+            (0, 0),
+            "{live_per_ms}: {counts:?}"
+        );
+        let spare_count = (CAPACITY_PER_MS - live_per_ms) * 30_000;
+        assert!(
+            counts.background_count > spare_count / 2,
+            "{live_per_ms}: {counts:?}"
+        );
+    }
+}
+
+#[test]
+fn background_queries_stop_during_an_overload_and_return_after_it() {
+    let mut model = Model::new();
+    model.background_per_ms = 100;
+    model.offer_queries(20, 2_000);
+    assert_eq!(model.offer_queries(20, 2_000).background_count, 0);
+    model.offer_queries(5, 3_000);
+    assert!(model.offer_queries(5, 2_000).background_count > 4_000);
 }

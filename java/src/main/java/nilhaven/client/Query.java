@@ -56,6 +56,11 @@ public final class Query {
         return withField("require_complete", requireComplete);
     }
 
+    /** Sets whether the query has the background quota, and is shed before live ones. */
+    public Query withBackgroundPriority(boolean isBackground) {
+        return withField("priority", isBackground ? "background" : "live");
+    }
+
     /** Sets the W3C header of that name. A null or malformed value is ignored. */
     public Query withTraceparent(String traceparent) {
         boolean isSendable = traceparent != null && SENDABLE_TRACEPARENT.matcher(traceparent).matches();

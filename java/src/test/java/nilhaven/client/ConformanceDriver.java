@@ -96,6 +96,9 @@ public final class ConformanceDriver {
         if (fields.getFlag("skip_invalid")) {
             query = query.withSkipInvalid(true);
         }
+        if (fields.has("priority")) {
+            query = query.withBackgroundPriority(fields.getString("priority").equals("background"));
+        }
         return fields.getFlag("require_complete") ? query.withRequireComplete(true) : query;
     }
 
