@@ -11,6 +11,7 @@ from nilhaven import Identifier, LevelChange, Report, _failover
 
 CONVERSIONS = {
     "identifiers": lambda items: [Identifier(**item) for item in items],
+    "identifier": lambda item: Identifier(**item),
     "query_id": UUID,
     **dict.fromkeys(["created_at", "confirmed_at", "expires_at"], datetime.fromisoformat),
 }
@@ -86,6 +87,11 @@ class PythonDriver:
                 return [
                     saved.report.report_id for saved in client.search_reports(Identifier(**fields))
                 ]
+            case "open_dispute" | "get_dispute" | "decide_dispute":
+                return asdict(getattr(client, operation)(**fields), dict_factory=describe_fields)
+            case "list_disputes" | "list_incoming_disputes":
+                disputes = getattr(client, operation)(**fields)
+                return [asdict(dispute, dict_factory=describe_fields) for dispute in disputes]
         raise NotImplementedError(operation)
 
     def answer_command(self, operation, arguments):

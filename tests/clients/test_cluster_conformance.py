@@ -72,6 +72,40 @@ def test_a_report_is_saved_amended_and_retracted(driver, members):
     driver.expect_error("report_retracted", "get_report", report_id=report_id)
 
 
+def wait_for_result(driver, is_expected, operation, **arguments):
+    deadline = time.monotonic() + 60
+    while not is_expected(result := driver.run_operation(operation, **arguments)):
+        assert time.monotonic() < deadline, result
+        time.sleep(0.05)
+    return result
+
+
+def test_a_dispute_is_opened_decided_and_counted(driver, members):
+    identifier = create_email(driver, "disputed")
+    report_id, dispute_id = f"disputed-{driver.language}", f"{driver.language} 7/1+é?"
+    connect_to_member(driver, members[3])
+    driver.run_operation("save_report", **create_report(report_id, identifier))
+    connect_to_member(driver, members[2])
+    dispute = {"dispute_id": dispute_id, "identifier": identifier}
+    assert driver.run_operation("open_dispute", **dispute, review_period_s=1)["state"] == "open"
+    driver.expect_error("dispute_id_conflict", "open_dispute", **dispute)
+    driver.expect_error("dispute_not_found", "get_dispute", dispute_id="missing")
+    closed = wait_for_result(
+        driver, lambda dispute: dispute["state"] == "closed", "get_dispute", dispute_id=dispute_id
+    )
+    assert closed["count"] == {"flagged_by": 1, "reviewed_by": 0}
+    assert closed in driver.run_operation("list_disputes")
+
+    connect_to_member(driver, members[3])
+    [incoming] = wait_for_result(driver, bool, "list_incoming_disputes", pending=True)
+    assert (incoming["report_ids"], incoming["identifier"]) == ([report_id], identifier)
+    decided = driver.run_operation("decide_dispute", id=incoming["id"], decision="retract")
+    assert (decided["decision"], decided.get("identifier")) == ("retract", None)
+    driver.expect_error("decision_conflict", "decide_dispute", id=incoming["id"], decision="uphold")
+    assert driver.run_operation("list_incoming_disputes", pending=True) == []
+    assert decided in driver.run_operation("list_incoming_disputes", pending=False)
+
+
 def test_batches_are_listed_and_searched_across_pages(driver, members):
     connect_to_member(driver, members[1])
     email = create_email(driver, "bulk")

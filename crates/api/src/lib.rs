@@ -5,6 +5,7 @@
 
 mod admin;
 mod coverage;
+mod dispute;
 mod erasure;
 mod explanation;
 mod fault;
@@ -27,6 +28,10 @@ pub use admin::{
     ManifestReceipt,
 };
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};
+pub use dispute::{
+    Decision, DecisionRequest, Dispute, DisputeCount, DisputePage, DisputeRequest, DisputeState,
+    IncomingDispute, ValidDispute, validate_dispute_id,
+};
 pub use erasure::{
     CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, RetractionRestore,
     RetractionRestoreReceipt, TimeConfirmationReceipt, TimeConfirmationRequest,

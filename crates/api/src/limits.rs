@@ -35,3 +35,13 @@ pub const MAX_LEVEL: u8 = 4;
 pub const MAX_REVISION: u64 = (1 << 53) - 1;
 /// Most positions in one `POST /v1/staged-batches/commit`.
 pub const MAX_COMMIT_POSITIONS: usize = 256;
+/// Most disputes that a member opens on one UTC day.
+pub const MAX_DISPUTES_PER_DAY: u32 = 100;
+/// The review period of a dispute that names none.
+pub const DEFAULT_REVIEW_PERIOD_S: u32 = 30 * 86_400;
+/// The longest review period of a dispute.
+pub const MAX_REVIEW_PERIOD_S: u32 = 60 * 86_400;
+/// Most reports that one incoming dispute lists and decides on.
+pub const MAX_DISPUTED_REPORTS: usize = 1000;
+/// Most disputes in one page, and the default page size.
+pub const MAX_PAGE_DISPUTES: usize = 200;

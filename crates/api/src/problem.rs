@@ -46,11 +46,14 @@ define_problem_codes! {
     NotFound = "not_found", 404, "The resource was not found";
     ReportNotFound = "report_not_found", 404, "No report has this ID";
     ReportRetracted = "report_retracted", 404, "The report was retracted";
+    DisputeNotFound = "dispute_not_found", 404, "No dispute has this ID";
     TokenNotFound = "token_not_found", 404, "No API token has this name";
     MethodNotAllowed = "method_not_allowed", 405, "The route does not support this method";
     RequestTimeout = "request_timeout", 408, "The body did not arrive in time";
     QueryIdConflict = "query_id_conflict", 409, "The query ID was used with other identifiers";
     ReportIdConflict = "report_id_conflict", 409, "The report ID was used with other content";
+    DisputeIdConflict = "dispute_id_conflict", 409, "The dispute ID was used with other content";
+    DecisionConflict = "decision_conflict", 409, "The decision cannot be applied to the dispute";
     TokenConflict = "token_conflict", 409, "The change conflicts with the existing API tokens";
     AttestationRefused = "attestation_refused", 409, "The node does not accept the attestation";
     StagedBatchesLost = "staged_batches_lost", 409, "The store lacks some of the staged batches";

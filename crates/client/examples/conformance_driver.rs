@@ -86,6 +86,24 @@ async fn run_operation(
             })
             .await?
         }
+        "open_dispute" => json!(client.open_dispute(&parse_value(fields)).await?),
+        "get_dispute" => json!(
+            client
+                .get_dispute(fields["dispute_id"].as_str().unwrap())
+                .await?
+        ),
+        "list_disputes" => json!(client.list_disputes(None).await?.disputes),
+        "list_incoming_disputes" => {
+            let page = client.list_incoming_disputes(None, fields["pending"] == true);
+            json!(page.await?.disputes)
+        }
+        "decide_dispute" => {
+            let (id, decision) = (
+                fields["id"].as_str().unwrap(),
+                parse_value(&fields["decision"]),
+            );
+            json!(client.decide_dispute(id, decision).await?)
+        }
         _ => panic!("unknown operation {operation}"),
     })
 }

@@ -25,6 +25,7 @@ mod client;
 mod config;
 mod connections;
 mod data_management;
+mod disputes;
 mod error;
 pub mod failover;
 mod node;

@@ -21,7 +21,7 @@ use nilhaven_attestation::AttestationError;
 use uuid::Uuid;
 
 /// The cause with which the provided methods fail.
-const UNSUPPORTED: &str = "this backend serves queries only";
+pub(crate) const UNSUPPORTED: &str = "this backend serves queries only";
 
 /// Operations that both node types provide.
 ///
@@ -75,7 +75,7 @@ pub trait NodeBackend: Send + Sync + 'static {
 }
 
 /// A member node.
-pub trait MemberBackend: NodeBackend {
+pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
     /// Returns the committee's Unix time, which becomes the timestamp of a new query ID.
     fn get_unix_ms(&self) -> u64;
 

@@ -31,6 +31,11 @@ pub(crate) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("the process can start threads")
 });
 
+/// Runs `task` on the low-priority threads.
+pub fn spawn_in_background(task: impl Future<Output = ()> + Send + 'static) {
+    RUNTIME.spawn(task);
+}
+
 /// Runs `handler` to completion on the background runtime, even if the returned future is dropped.
 pub(crate) async fn run_in_background(
     handler: impl Future<Output = Result<Response, Rejection>> + Send + 'static,

@@ -11,6 +11,7 @@ mod body;
 mod certificate;
 mod connection;
 mod connection_table;
+mod dispute_backend;
 mod exposition;
 mod json;
 mod openapi;
@@ -28,7 +29,9 @@ pub use backend::{
     AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, PurgeCursor,
     QueryError, QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
+pub use background::spawn_in_background;
 pub use certificate::ServerCertificate;
+pub use dispute_backend::{DisputeBackend, DisputeError, IncomingDisputeId};
 pub use exposition::install_metrics_recorder;
 pub use nilhaven_transport::certificates::TlsIdentity;
 pub use server::{HttpServer, ServeError, ServerOptions, serve_aggregator, serve_member};

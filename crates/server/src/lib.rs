@@ -6,6 +6,7 @@ pub mod budget_metrics;
 mod clock;
 mod core_contention;
 mod data_owner;
+mod disputes;
 mod driver;
 mod faults;
 mod http_certificate;

@@ -33,7 +33,8 @@ impl Store {
             .await
     }
 
-    /// Retracts up to [`MAX_PURGE_REPORTS`] expired reports with an expiry time below `before_ms`.
+    /// Retracts up to [`MAX_PURGE_REPORTS`] expired reports with an expiry time below `before_ms`,
+    /// except those that a dispute has suspended.
     /// It fails while this node does not know the time, and at the first such report that expires
     /// after `proven_ms`, a time that is known to have passed without trust in wall clocks.
     ///
@@ -56,9 +57,13 @@ impl Store {
         let now_ms = self.inner.node.get_unix_time_ms();
         let before_ms = before_ms.min(now_ms.ok_or(StoreError::UnknownTime)?.saturating_add(1));
         self.wait_for_expiry(before_ms.saturating_sub(1)).await?;
-        let mut entries = self
+        let (mut entries, suspended) = self
             .read_records(move |state| {
-                state.list_expired_reports(before_ms, after, MAX_PURGE_REPORTS)
+                // A suspension may start or end between two of these reads.
+                let mut suspended = state.list_suspended_reports()?;
+                let entries = state.list_expired_reports(before_ms, after, MAX_PURGE_REPORTS)?;
+                suspended.append(&mut state.list_suspended_reports()?);
+                Ok((entries, suspended))
             })
             .await?;
         let proven_count = entries.partition_point(|entry| entry.expires_at_ms <= proven_ms);
@@ -69,6 +74,7 @@ impl Store {
         entries.truncate(proven_count);
         let next_after = (entries.last().filter(|_| has_more))
             .map(|last| (last.expires_at_ms, last.report_id.clone()));
+        entries.retain(|entry| !suspended.contains(entry));
         let operations = entries.into_iter().map(|entry| Operation::Retract {
             report_id: entry.report_id,
         });

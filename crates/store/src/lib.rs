@@ -15,6 +15,7 @@ mod codec;
 mod compaction;
 mod config;
 mod data_management;
+mod disputes;
 mod error;
 mod fence;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -70,6 +71,7 @@ pub use report::{
     SaveOutcome, StoredReport,
 };
 pub use status::{Role, StoreStatus};
+pub use storage::disputes::{DisputeOutcome, MatchedDispute, OwnDispute, Receipt};
 pub use storage::initial::{Filler, build_initial_state, copy_initial_state};
 pub use storage::shards::{BUCKET_COUNT, ShardLabel};
 pub use store::{MAX_EXPORT_PAGE_SIZE, Store};

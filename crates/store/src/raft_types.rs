@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api_tokens::table::TokenChange;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
+use crate::storage::disputes::{DisputeChange, DisputeOutcome};
 use crate::storage::machine::StateMachine;
 use crate::storage::scoring_queue::AnswerBatch;
 use crate::storage::service_levels::ServiceReply;
@@ -179,6 +180,7 @@ pub(crate) enum Operation {
     },
     StartLookAhead,
     Amend(StoredReport),
+    Dispute(Box<DisputeChange>),
 }
 
 impl Operation {
@@ -190,6 +192,7 @@ impl Operation {
             | Self::Retokenize(report) => report.estimate_bytes(),
             Self::Retract { report_id } => report_id.len() + 4,
             Self::ChangeLevel(change) => change.report_id.len() + 16,
+            Self::Dispute(change) => change.estimate_bytes(),
             _ => 128,
         }
     }
@@ -209,4 +212,5 @@ pub(crate) enum Outcome {
         log_index: u64,
     },
     ChangeApiToken(Result<ScopeSet, TokenError>),
+    Dispute(DisputeOutcome),
 }

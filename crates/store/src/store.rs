@@ -47,7 +47,7 @@ use crate::writer::WriteQueue;
 
 /// Most records in one page of [`Store::export_reports`].
 pub const MAX_EXPORT_PAGE_SIZE: usize = 10_000;
-const MAX_EXPORT_PAGE_BYTES: usize = 8 << 20;
+pub(crate) const MAX_EXPORT_PAGE_BYTES: usize = 8 << 20;
 /// Reads from disk that run at once. The other disk threads stay free for the log and for apply.
 const MAX_CONCURRENT_READS: usize = 4;
 const MAX_QUEUED_CONTROLS: usize = 8;

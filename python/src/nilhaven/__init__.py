@@ -2,6 +2,7 @@
 
 from ._async_client import AsyncClient
 from ._client import Client
+from ._disputes import Decision, Dispute, DisputeCount, DisputeState, IncomingDispute
 from ._errors import NilhavenError, ProblemError, UnavailableError, UnexpectedResponseError
 from ._failover import RetryPolicy
 from ._models import (
@@ -29,9 +30,14 @@ __all__ = [
     "AsyncClient",
     "Category",
     "Client",
+    "Decision",
+    "Dispute",
+    "DisputeCount",
+    "DisputeState",
     "Identifier",
     "IdentifierResult",
     "IdentifierType",
+    "IncomingDispute",
     "LevelChange",
     "NilhavenError",
     "ProblemError",

@@ -11,10 +11,12 @@ from typing import Literal, TypeVar
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
+from ._disputes import Decision, Dispute, IncomingDispute, decode_dispute, decode_incoming_dispute
 from ._failover import NodePool, RetryPolicy
 from ._loop_pools import LoopPools
 from ._models import (
     Identifier,
+    JsonObject,
     LevelChange,
     Refusal,
     RefusalCause,
@@ -216,6 +218,48 @@ class AsyncClient:
         """Yield the member's reports on `identifier`, in the order of their IDs."""
         return self._iterate_reports(partial(create_search_request, identifier))
 
+    async def open_dispute(
+        self, dispute_id: str, identifier: Identifier, *, review_period_s: int | None = None
+    ) -> Dispute:
+        """Ask every member that flags `identifier` to review its reports, by default in 30 days.
+
+        Other content under `dispute_id` raises `ProblemError` with `dispute_id_conflict`.
+        """
+        body = {
+            "dispute_id": dispute_id,
+            "identifier": encode_identifiers([identifier])[0],
+            "review_period_s": review_period_s,
+        }
+        return await self._execute(Request("POST", "/v1/disputes", decode_dispute, body))
+
+    async def get_dispute(self, dispute_id: str) -> Dispute:
+        """Read one of the member's own disputes, with its count once it is closed."""
+        path = f"/v1/disputes/{encode_path_segment('dispute_id', dispute_id)}"
+        return await self._execute(Request("GET", path, decode_dispute))
+
+    async def list_disputes(self) -> list[Dispute]:
+        """Return the member's own disputes, in the order of their IDs."""
+        return await self._fetch_disputes("/v1/disputes", {}, decode_dispute)
+
+    async def list_incoming_disputes(self, *, pending: bool = False) -> list[IncomingDispute]:
+        """Return the disputes about the member's reports, oldest first.
+
+        With `pending`, it omits those that are upheld or retracted.
+        """
+        parameters = {"pending": "true" if pending else "false"}
+        return await self._fetch_disputes(
+            "/v1/incoming-disputes", parameters, decode_incoming_dispute
+        )
+
+    async def decide_dispute(self, id: str, decision: Decision) -> IncomingDispute:
+        """Apply `decision` to the reports of an incoming dispute.
+
+        If the dispute has a later decision, it raises `ProblemError` with `decision_conflict`.
+        """
+        path = f"/v1/incoming-disputes/{encode_path_segment('id', id)}/decision"
+        body = {"decision": decision}
+        return await self._execute(Request("PUT", path, decode_incoming_dispute, body))
+
     async def purge_reports(self, expired_before: datetime) -> int:
         """Retract the expired reports whose `expires_at` is before `expired_before`.
 
@@ -276,6 +320,20 @@ class AsyncClient:
     async def _execute(self, request: Request[T]) -> T:
         pool = await self._pools.get_pool()
         return await pool.execute(request, self._report_policy)
+
+    async def _fetch_disputes(
+        self, path: str, parameters: dict[str, str], decode: Callable[[JsonObject], T]
+    ) -> list[T]:
+        def decode_page(page: JsonObject) -> tuple[list[T], str | None]:
+            return [decode(dispute) for dispute in page["disputes"]], page["next_after"]
+
+        disputes: list[T] = []
+        after: str | None = ""
+        while after is not None:
+            query = urlencode({**parameters, "after": after})
+            page, after = await self._execute(Request("GET", f"{path}?{query}", decode_page))
+            disputes += page
+        return disputes
 
     async def _fetch_page(self, request: Request[ReportPage]) -> ReportPage:
         return await self._execute(request)

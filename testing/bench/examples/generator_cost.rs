@@ -42,6 +42,8 @@ impl NodeBackend for DelayBackend {
     }
 }
 
+impl nilhaven_http::DisputeBackend for DelayBackend {}
+
 impl MemberBackend for DelayBackend {
     fn get_unix_ms(&self) -> u64 {
         jiff::Timestamp::now().as_millisecond() as u64

@@ -3,6 +3,7 @@
 mod amendments;
 mod data_management;
 mod diagnosis;
+mod disputes;
 mod paths;
 mod schemas;
 mod staging;

@@ -121,6 +121,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
             super::amendments::build_paths(),
             super::data_management::build_paths(),
             super::diagnosis::build_paths(),
+            super::disputes::build_paths(),
             super::staging::build_paths(),
             build_node_paths(),
         ]),
@@ -128,7 +129,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
     }
 }
 
-fn describe_parameter(name: &str, description: &str, schema: Value) -> Value {
+pub(super) fn describe_parameter(name: &str, description: &str, schema: Value) -> Value {
     json!({"name": name, "in": "query", "description": description, "schema": schema})
 }
 

@@ -25,6 +25,7 @@ pub(super) fn build_schemas() -> Value {
         super::amendments::build_schemas(),
         super::data_management::build_schemas(),
         super::diagnosis::build_schemas(),
+        super::disputes::build_schemas(),
         super::staging::build_schemas(),
         build_status_schemas(),
         build_admin_schemas(),

@@ -8,6 +8,7 @@ use nilhaven_api::limits::MAX_BODY_BYTES;
 use nilhaven_api::{NodeRole, Scope};
 
 use super::authorization::{Access, split_request};
+use super::disputes::DisputeRoute;
 use super::node::NodeRoutes;
 use super::normalizations::normalize_request;
 use super::reports::{ReportRoutes, decode_report_id};
@@ -64,6 +65,11 @@ impl<B: MemberBackend> MemberRouter<B> {
                 .guard_body(request, Access::Write(Scope::Report))
                 .await?;
             return self.reports.change_level(caller, report_id?, body).await;
+        }
+        if let Some(route) = DisputeRoute::from_path(path) {
+            return route
+                .answer_request(&*self.backend, authorizer, request)
+                .await;
         }
         if let Some(query_id) = path.strip_prefix("/v1/queries/") {
             if request.method() != Method::GET {

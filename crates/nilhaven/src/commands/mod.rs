@@ -13,6 +13,7 @@ mod config;
 mod confirm_time;
 #[cfg(feature = "testing")]
 mod demo;
+mod dispute;
 mod explain;
 mod export;
 mod import;
@@ -56,6 +57,8 @@ pub enum Command {
     Explain(explain::ExplainArgs),
     /// Save a fraud report, or get, search for, retract or purge reports.
     Report(report::ReportArgs),
+    /// Dispute the flags on an identifier, or review the disputes about your reports.
+    Dispute(dispute::DisputeArgs),
     /// Remove retracted and purged reports from the files of a member's nodes now.
     Compact(compact::CompactArgs),
     /// Have a member's scoring service score every reported identifier again.
@@ -114,6 +117,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Query(args) => query::run_query(args),
         Command::Explain(args) => explain::run_explain(args),
         Command::Report(args) => report::run_report(args),
+        Command::Dispute(args) => dispute::run_dispute(args),
         Command::Compact(args) => compact::run_compact(args),
         Command::Rescore(args) => rescore::run_rescore(args),
         Command::Token(args) => token::run_token(args),

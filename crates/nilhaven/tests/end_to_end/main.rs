@@ -13,6 +13,7 @@ mod data_management;
 mod data_owner;
 mod diagnosis;
 mod disk_faults;
+mod disputes;
 mod harness;
 mod http_settings;
 mod key_share;

@@ -126,6 +126,7 @@ impl Node {
             identity.tls.clone(),
             network.faults.clone(),
             &versions,
+            crate::disputes::create_relay_handler(config.committee, &manifests),
         )?;
         let node = Arc::new(Self {
             position,

@@ -4,6 +4,7 @@ mod agreed_clock;
 mod backend;
 mod chunk_scheduler;
 mod declines;
+mod disputes;
 mod explanation;
 mod faults;
 mod history;

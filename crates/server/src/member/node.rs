@@ -220,6 +220,7 @@ impl Node {
         ));
         tokio::spawn(Arc::clone(&node).detect_faults());
         node.connect_fence();
+        node.start_dispute_tasks();
         let explainer = Arc::clone(&node);
         node.store.set_trace_source(Arc::new(move |query_id| {
             let attempts = explainer.list_local_attempts(QueryId(query_id));

@@ -78,7 +78,7 @@ impl Node {
             .map_err(convert_write_error)
     }
 
-    async fn tokenize_reported(
+    pub async fn tokenize_reported(
         &self,
         identifiers: &[&NormalizedIdentifier],
         allowance: Allowance,

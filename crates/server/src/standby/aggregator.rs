@@ -22,6 +22,7 @@ use super::links::{Links, set_relay_wake_interval};
 use super::minimum_files::MinimumFiles;
 use super::relay_attestation::RelayAttestation;
 use crate::clock::{convert_to_instant, read_monotonic};
+use crate::disputes::DisputeHandler;
 
 /// The newest manifest, and the trust in the members' CAs of all versions.
 struct ManifestUpdate {
@@ -73,6 +74,7 @@ impl AggregatorStandby {
         identity: TlsIdentity,
         faults: Option<Faults>,
         versions: &Versions<AggregatorSecrets>,
+        dispute_handler: DisputeHandler,
     ) -> anyhow::Result<Self> {
         let (files, contents) = MinimumFiles::open(&config.data_dir).with_context(|| {
             format!("cannot open the minimums in {}", config.data_dir.display())
@@ -88,6 +90,7 @@ impl AggregatorStandby {
         let bandwidth =
             BandwidthMonitor::new(config.get_bandwidth_bytes_per_s(), query_endpoint.clone());
         let endpoint = Links::spawn_thread(local, identity, faults, move |mut links| {
+            links.dispute_handler = Some(dispute_handler);
             let topology = manifests.borrow().apply_to(&mut links);
             let authenticator = links.authenticator.clone();
             let (seed, now) = (rand::random(), read_monotonic());

@@ -13,6 +13,7 @@ use nilhaven_transport::signatures::NodeSigner;
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Poller, Trust};
 
 use super::authenticator::CertificateAuthenticator;
+use crate::disputes::DisputeHandler;
 use crate::manifest_approval::PublishingManifest;
 use crate::network::{list_aggregator_addresses, may_connect};
 
@@ -49,6 +50,8 @@ pub struct Links {
     local: NodeId,
     /// The nodes of this member that [`Self::apply_manifest`] dials.
     pub sibling_targets: Vec<(NodeId, String)>,
+    /// Takes the frames about disputes, which [`Self::receive_event`] does not return.
+    pub dispute_handler: Option<DisputeHandler>,
     pub endpoint: Endpoint,
     pub authenticator: Arc<CertificateAuthenticator>,
     poller: Poller,
@@ -91,6 +94,7 @@ impl Links {
         let links = Self {
             local,
             sibling_targets: Vec::new(),
+            dispute_handler: None,
             endpoint: endpoint.clone(),
             authenticator,
             poller,
@@ -107,8 +111,10 @@ impl Links {
     /// peers back through TCP. Cancelling it loses nothing.
     pub async fn receive_event(&mut self) -> Event {
         loop {
-            if let Some(event) = self.events.pop_front() {
-                return event;
+            while let Some(event) = self.events.pop_front() {
+                if !self.divert_dispute_frame(&event) {
+                    return event;
+                }
             }
             std::future::poll_fn(|context| self.poller.poll_ready(context)).await;
             self.poller.transfer_frames(|event| {
@@ -117,6 +123,23 @@ impl Links {
             // A bulk transfer must not starve the thread's other tasks.
             tokio::task::coop::consume_budget().await;
         }
+    }
+
+    /// Returns whether `event` is a frame about disputes, which it then handles.
+    fn divert_dispute_frame(&mut self, event: &Event) -> bool {
+        let (Event::Frame(peer, frame), Some(handler)) = (event, &mut self.dispute_handler) else {
+            return false;
+        };
+        let is_dispute = frame.first() == Some(&nilhaven_disputes::FRAME_TAG);
+        if is_dispute {
+            let result = handler(*peer, frame).map(|reply| {
+                if let Some(reply) = reply {
+                    self.endpoint.send(*peer, reply);
+                }
+            });
+            self.check_frame_result(*peer, result);
+        }
+        is_dispute
     }
 
     /// Trusts the organizations of `manifest`, dials its aggregators, and returns its topology.

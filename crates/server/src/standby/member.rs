@@ -20,6 +20,7 @@ use super::memory::MemoryMonitor;
 use super::payload_files::PayloadFiles;
 use super::store_tasks::{StoreTasks, convert_position};
 use crate::clock::{convert_to_instant, read_monotonic};
+use crate::disputes::RelayCalls;
 use crate::manifest_approval::PublishingManifest;
 
 /// The longest that a withdrawn member's shutdown waits for a version. Docker kills after 10 s.
@@ -42,6 +43,8 @@ pub struct MemberStandby {
     pub endpoint: Endpoint,
     /// The other members' versions that this node can answer from.
     pub holdings: watch::Receiver<Holdings>,
+    /// The requests about disputes, which share the connections.
+    pub relay_calls: Arc<RelayCalls>,
     coverage: watch::Receiver<MemberState>,
     manifest: watch::Sender<PublishingManifest>,
     commands: mpsc::UnboundedSender<Command>,
@@ -101,9 +104,12 @@ impl MemberStandby {
             .filter(|&(node, _)| node < config.node)
             .map(|(node, address)| (NodeId::Member { member, node }, address))
             .collect();
+        let relay_calls = Arc::<RelayCalls>::default();
+        let dispute_handler = Arc::clone(&relay_calls).create_handler();
         let endpoint =
             Links::spawn_thread(config.node_id(), identity, faults, move |mut links| {
                 links.sibling_targets = siblings;
+                links.dispute_handler = Some(dispute_handler);
                 let state = StandbyMember::new(
                     member,
                     encryption_key,
@@ -132,6 +138,7 @@ impl MemberStandby {
         Ok(Self {
             endpoint,
             holdings,
+            relay_calls,
             coverage,
             manifest,
             commands,

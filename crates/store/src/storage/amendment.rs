@@ -59,7 +59,7 @@ impl Transaction<'_> {
         self.read_value(&create_checksum_key(report_id))
     }
 
-    fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+    pub(super) fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         match self.pending_rows.get(key) {
             Some(value) => value.as_deref().map(decode).transpose(),
             None => self.state.read_value(key),

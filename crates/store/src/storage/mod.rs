@@ -4,6 +4,7 @@ mod amendment;
 mod backfill;
 mod batch_sequence;
 pub(crate) mod directory;
+pub(crate) mod disputes;
 mod engine;
 mod engine_check;
 mod erasure;

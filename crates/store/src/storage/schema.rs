@@ -20,6 +20,7 @@
 //! | `t`, token | the tally of a token with several live reports |
 //! | `v`, log index | the levels of that entry that lookups do not show yet |
 //! | `u`, token hash | the timeline and the scheduled reports of a token; see [`super::look_ahead`] |
+//! | `w`, table, ID | see [`super::disputes`] |
 //! | `x` | which erasures await a compaction |
 //! | 255, random bytes | not replicated; see [`super::batch_sequence`] |
 

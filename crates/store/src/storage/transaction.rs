@@ -15,6 +15,7 @@ use nilhaven_scoring::ScorerSettings;
 use openraft::EntryPayload;
 use parking_lot::MutexGuard;
 
+use super::disputes::DisputeOutcome;
 use super::erasure::Erasure;
 use super::look_ahead::PendingSchedules;
 use super::pending_rows::PendingRows;
@@ -188,6 +189,7 @@ impl<'a> Transaction<'a> {
                 self.retract_report(report_id).map(Outcome::Retract)
             }
             Operation::Amend(report) => self.amend_report(report).map(Outcome::Save),
+            Operation::Dispute(change) => self.change_disputes(change).map(Outcome::Dispute),
             Operation::ChangeLevel(change) => self.change_level(change).map(Outcome::Save),
             Operation::SetScorer(scorer) => {
                 self.set_scorer(scorer);
@@ -267,6 +269,7 @@ impl<'a> Transaction<'a> {
             Outcome::Save(SaveOutcome::Created),
             Outcome::Save(SaveOutcome::Amended),
             Outcome::Retract(RetractOutcome::Retracted),
+            Outcome::Dispute(DisputeOutcome::Decided),
         ];
         if outcomes.iter().any(|outcome| changes.contains(outcome)) {
             let log_index = self.progress.get_position().index;

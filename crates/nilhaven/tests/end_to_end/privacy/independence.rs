@@ -408,6 +408,7 @@ fn read_received_standby_frames(node: &NodeInfo) -> Vec<CapturedFrame> {
     frames.retain(|frame| {
         frame.protocol == nilhaven_publishing::WIRE_PROTOCOL
             && frame.direction == Direction::Received
+            && frame.payload.first() != Some(&nilhaven_disputes::FRAME_TAG)
     });
     frames
 }

@@ -1,6 +1,7 @@
 //! What each organization can see: captured frames, disks, logs, metrics and opened sums.
 
 mod differencing;
+mod disputes;
 mod faulty_holder;
 mod faulty_member;
 mod independence;

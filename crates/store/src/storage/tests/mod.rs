@@ -4,6 +4,7 @@ mod amendments;
 mod apply_batches;
 mod coming_days;
 mod disk_faults;
+mod disputes;
 mod formats;
 mod large_transactions;
 mod reference;

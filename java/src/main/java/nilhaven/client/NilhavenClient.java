@@ -185,6 +185,65 @@ public final class NilhavenClient implements AutoCloseable {
     }
 
     /**
+     * Asks every member that flags {@code identifier} to review its reports. Other content under {@code disputeId} is
+     * the problem {@code dispute_id_conflict}.
+     *
+     * @param reviewPeriod how long each flagger has, or null for 30 days
+     */
+    public Dispute openDispute(String disputeId, Identifier identifier, Duration reviewPeriod) {
+        return execute(DisputeRequests.forOpening(disputeId, identifier, reviewPeriod));
+    }
+
+    /** See {@link #openDispute}. */
+    public CompletableFuture<Dispute> openDisputeAsync(String disputeId, Identifier identifier, Duration reviewPeriod) {
+        return executeAsync(DisputeRequests.forOpening(disputeId, identifier, reviewPeriod));
+    }
+
+    /** Reads one of the member's own disputes, or throws the problem {@code dispute_not_found}. */
+    public Dispute getDispute(String disputeId) {
+        return execute(DisputeRequests.forRead(disputeId));
+    }
+
+    /** See {@link #getDispute}. */
+    public CompletableFuture<Dispute> getDisputeAsync(String disputeId) {
+        return executeAsync(DisputeRequests.forRead(disputeId));
+    }
+
+    /** Returns the member's own disputes in the order of their IDs. The stream fetches one page at a time. */
+    public Stream<Dispute> listDisputes() {
+        return streamPages(DisputeRequests::forOwnPage, DisputePage::nextAfter, DisputePage::disputes);
+    }
+
+    /** Returns one page of {@link #listDisputes}. {@code after} is null, or a {@link DisputePage#nextAfter}. */
+    public CompletableFuture<DisputePage<Dispute>> listDisputesAsync(String after) {
+        return executeAsync(DisputeRequests.forOwnPage(after));
+    }
+
+    /** Returns the disputes about the member's reports; with {@code onlyPending}, not upheld or retracted ones. */
+    public Stream<IncomingDispute> listIncomingDisputes(boolean onlyPending) {
+        return streamPages(
+                after -> DisputeRequests.forIncomingPage(onlyPending, after),
+                DisputePage::nextAfter,
+                DisputePage::disputes);
+    }
+
+    /** Returns one page of {@link #listIncomingDisputes}. */
+    public CompletableFuture<DisputePage<IncomingDispute>> listIncomingDisputesAsync(
+            boolean onlyPending, String after) {
+        return executeAsync(DisputeRequests.forIncomingPage(onlyPending, after));
+    }
+
+    /** Applies {@code decision} to an incoming dispute. A later saved one is the problem {@code decision_conflict}. */
+    public IncomingDispute decideDispute(String id, Decision decision) {
+        return execute(DisputeRequests.forDecision(id, decision));
+    }
+
+    /** See {@link #decideDispute}. */
+    public CompletableFuture<IncomingDispute> decideDisputeAsync(String id, Decision decision) {
+        return executeAsync(DisputeRequests.forDecision(id, decision));
+    }
+
+    /**
      * Waits for the calls in progress. A later call throws {@link IllegalStateException}. The idle connections close
      * with a later garbage collection, because JDK 17 cannot close an HTTP client.
      */
@@ -200,12 +259,19 @@ public final class NilhavenClient implements AutoCloseable {
     }
 
     private Stream<SavedReport> streamReports(Function<String, Request<ReportPage>> createRequest) {
-        Function<String, ReportPage> fetchPage = createRequest.andThen(this::execute);
+        return streamPages(createRequest, ReportPage::nextAfter, ReportPage::reports);
+    }
+
+    private <P, T> Stream<T> streamPages(
+            Function<String, Request<P>> createRequest,
+            Function<P, String> getNextAfter,
+            Function<P, List<T>> getItems) {
+        Function<String, P> fetchPage = createRequest.andThen(this::execute);
         return Stream.iterate(
                         fetchPage.apply(null),
                         Objects::nonNull,
-                        page -> page.nextAfter() == null ? null : fetchPage.apply(page.nextAfter()))
-                .flatMap(page -> page.reports().stream());
+                        page -> getNextAfter.apply(page) == null ? null : fetchPage.apply(getNextAfter.apply(page)))
+                .flatMap(page -> getItems.apply(page).stream());
     }
 
     private <T> T execute(Request<T> request) {

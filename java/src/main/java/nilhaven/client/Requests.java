@@ -96,13 +96,17 @@ final class Requests {
     }
 
     private static String encodeReportId(String reportId) {
-        if (List.of("", ".", "..").contains(Objects.requireNonNull(reportId, "reportId"))) {
-            throw new IllegalArgumentException("reportId \"" + reportId + "\" cannot be a URL path segment");
-        }
-        return percentEncode("reportId", reportId);
+        return encodePathSegment("reportId", reportId);
     }
 
-    private static String percentEncode(String name, String value) {
+    static String encodePathSegment(String name, String value) {
+        if (List.of("", ".", "..").contains(Objects.requireNonNull(value, name))) {
+            throw new IllegalArgumentException(name + " \"" + value + "\" cannot be a URL path segment");
+        }
+        return percentEncode(name, value);
+    }
+
+    static String percentEncode(String name, String value) {
         // URLEncoder would substitute a question mark, and so address another report.
         if (!StandardCharsets.UTF_8.newEncoder().canEncode(value)) {
             throw new IllegalArgumentException(name + " has an unpaired surrogate");

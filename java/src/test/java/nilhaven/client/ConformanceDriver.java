@@ -54,6 +54,17 @@ public final class ConformanceDriver {
             case "retract_report" -> client.retractReport(fields.getString("report_id"));
             case "list_reports" -> listIds(client.listReports());
             case "search_reports" -> listIds(client.searchReports(Responses.decodeIdentifier(fields)));
+            case "open_dispute" -> describeDispute(client.openDispute(
+                    fields.getString("dispute_id"),
+                    Responses.decodeIdentifier(fields.get("identifier", JsonObject.class)),
+                    fields.has("review_period_s") ? Duration.ofSeconds(fields.getInt("review_period_s")) : null));
+            case "get_dispute" -> describeDispute(client.getDispute(fields.getString("dispute_id")));
+            case "list_disputes" -> client.listDisputes().map(ConformanceDriver::describeDispute).toList();
+            case "list_incoming_disputes" -> client.listIncomingDisputes(fields.getFlag("pending"))
+                    .map(ConformanceDriver::describeIncomingDispute)
+                    .toList();
+            case "decide_dispute" -> describeIncomingDispute(
+                    client.decideDispute(fields.getString("id"), fields.getEnum("decision", Decision.class)));
             default -> throw new UnsupportedOperationException(operation);
         };
     }
@@ -165,6 +176,23 @@ public final class ConformanceDriver {
 
     private static JsonObject describeReport(SavedReport saved) {
         return Requests.encodeReport(saved.report()).with("state", saved.state()).with("revision", saved.revision());
+    }
+
+    private static JsonObject describeDispute(Dispute dispute) {
+        JsonObject fields = JsonObject.EMPTY.with("dispute_id", dispute.disputeId()).with("state", dispute.state());
+        DisputeCount count = dispute.count();
+        return fields.withOptional("count", count == null
+                ? null
+                : JsonObject.EMPTY.with("flagged_by", count.flaggedBy()).with("reviewed_by", count.reviewedBy()));
+    }
+
+    private static JsonObject describeIncomingDispute(IncomingDispute dispute) {
+        Identifier identifier = dispute.identifier();
+        return JsonObject.EMPTY
+                .with("id", dispute.id())
+                .with("report_ids", dispute.reportIds())
+                .with("identifier", identifier == null ? null : Requests.encodeIdentifier(identifier))
+                .with("decision", dispute.decision());
     }
 
     private static List<String> listIds(Stream<SavedReport> reports) {

@@ -1,0 +1,69 @@
+//! The calls that open, read and decide disputes.
+
+use nilhaven_api::{
+    Decision, DecisionRequest, Dispute, DisputePage, DisputeRequest, FieldError, IncomingDispute,
+    validate_dispute_id,
+};
+use reqwest::Method;
+
+use crate::request::Request;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Asks every member that flags the identifier to review its reports. Repeating the call is safe.
+    pub async fn open_dispute(&self, dispute: &DisputeRequest) -> Result<Dispute, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/disputes").with_json(dispute))
+            .await
+    }
+
+    /// Reads one of the member's own disputes, with its count once it is closed.
+    pub async fn get_dispute(&self, dispute_id: &str) -> Result<Dispute, ClientError> {
+        validate_dispute_id(dispute_id)?;
+        let mut request = Request::new(Method::GET, "v1/disputes");
+        request.path_segments.push(dispute_id);
+        self.execute(request).await
+    }
+
+    /// Returns one page of the member's own disputes. `after` is the previous page's `next_after`.
+    pub async fn list_disputes(
+        &self,
+        after: Option<&str>,
+    ) -> Result<DisputePage<Dispute>, ClientError> {
+        self.execute(create_page_request("v1/disputes", after))
+            .await
+    }
+
+    /// Returns one page of the disputes about identifiers that the member flags; with `only_pending`,
+    /// of those that are neither upheld nor retracted.
+    pub async fn list_incoming_disputes(
+        &self,
+        after: Option<&str>,
+        only_pending: bool,
+    ) -> Result<DisputePage<IncomingDispute>, ClientError> {
+        let request = create_page_request("v1/incoming-disputes", after);
+        self.execute(request.with_parameter("pending", only_pending))
+            .await
+    }
+
+    /// Applies `decision` to the reports of the incoming dispute `id`. If it has a later decision, that is
+    /// the problem `decision_conflict`.
+    pub async fn decide_dispute(
+        &self,
+        id: &str,
+        decision: Decision,
+    ) -> Result<IncomingDispute, ClientError> {
+        validate_dispute_id(id).map_err(|error| FieldError::new("id", error.cause))?;
+        let mut request = Request::new(Method::PUT, "v1/incoming-disputes");
+        request.path_segments.extend([id, "decision"]);
+        self.execute(request.with_json(&DecisionRequest { decision }))
+            .await
+    }
+}
+
+fn create_page_request<'a>(path: &'a str, after: Option<&str>) -> Request<'a> {
+    let request = Request::new(Method::GET, path);
+    match after {
+        Some(after) => request.with_parameter("after", after),
+        None => request,
+    }
+}

@@ -1,0 +1,174 @@
+//! A relay's notices and counts. They are only in memory: disputers offer them again, and members vote again.
+
+use std::collections::{BTreeMap, HashMap};
+
+use nilhaven_api::limits::MAX_DISPUTES_PER_DAY;
+use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId};
+
+use crate::count::compute_share;
+use crate::{Cursor, MAX_LIST_LENGTH, Notice, NoticeId, Offer, OfferResult, Reply, Request, Vote};
+
+/// Collections and expired notices are dropped this often. A count then starts over, which frees the
+/// slots of those that cannot finish.
+const CLEANUP_INTERVAL_MS: u64 = 600_000;
+const MAX_COLLECTIONS_PER_MEMBER: usize = 1024;
+
+/// The manifest versions of a relay.
+pub trait SecretsSource {
+    /// Returns version `manifest_version`, and the relay's secrets in it.
+    fn get_version(&self, manifest_version: u32) -> Option<(&Manifest, &AggregatorSecrets)>;
+}
+
+/// One relay's part in disputes.
+pub struct Board {
+    board_id: u64,
+    /// By the sequence number of their arrival.
+    notices: BTreeMap<u64, Notice>,
+    sequences: HashMap<NoticeId, u64>,
+    next_sequence: u64,
+    /// The number of notices of each disputer and UTC day, and their latest expiry time.
+    daily_counts: HashMap<(MemberId, u32), (u32, i64)>,
+    /// The votes on each notice whose count is asked for. Every member of the notice's version has a key.
+    collections: BTreeMap<NoticeId, BTreeMap<MemberId, Option<Vote>>>,
+    collection_counts: HashMap<MemberId, usize>,
+    cleaned_at_ms: i64,
+}
+
+impl Board {
+    /// Creates an empty board. `board_id` must be random, so that members notice a restart.
+    pub fn new(board_id: u64) -> Self {
+        Self {
+            board_id,
+            notices: BTreeMap::new(),
+            sequences: HashMap::new(),
+            next_sequence: 0,
+            daily_counts: HashMap::new(),
+            collections: BTreeMap::new(),
+            collection_counts: HashMap::new(),
+            cleaned_at_ms: 0,
+        }
+    }
+
+    /// Answers a request of `sender`. Entries beyond [`MAX_LIST_LENGTH`] are ignored.
+    pub fn handle_request(
+        &mut self,
+        sender: MemberId,
+        request: &Request,
+        versions: &impl SecretsSource,
+        unix_ms: i64,
+    ) -> Reply {
+        if unix_ms.abs_diff(self.cleaned_at_ms) >= CLEANUP_INTERVAL_MS {
+            self.remove_outdated(unix_ms);
+        }
+        for (id, vote) in request.votes.iter().take(MAX_LIST_LENGTH) {
+            let votes = self.collections.get_mut(id);
+            if let Some(slot) = votes.and_then(|votes| votes.get_mut(&sender)) {
+                slot.get_or_insert(*vote);
+            }
+        }
+        let mut reply = Reply {
+            request_id: request.request_id,
+            ..Reply::default()
+        };
+        for (offer, asks_for_count) in request.offers.iter().take(MAX_LIST_LENGTH) {
+            let result = match versions.get_version(offer.notice.manifest_version) {
+                Some(version) if self.list_offer(sender, offer, unix_ms) => match asks_for_count {
+                    true => self.collect_votes(sender, &offer.notice, version),
+                    false => OfferResult::Listed,
+                },
+                _ => OfferResult::Refused,
+            };
+            reply.offer_results.push(result);
+        }
+        if let Some(cursor) = request.cursor {
+            (reply.notices, reply.next_cursor) = self.read_notices(cursor);
+            reply.missing_votes = self.list_missing_votes(sender, request.request_id);
+        }
+        reply
+    }
+
+    /// Returns whether the board lists `offer`, now or already.
+    fn list_offer(&mut self, sender: MemberId, offer: &Offer, unix_ms: i64) -> bool {
+        let (notice, id) = (offer.notice, offer.notice.compute_id());
+        if !offer.is_opened_by(sender) || !notice.is_current(unix_ms) {
+            return false;
+        }
+        if !self.sequences.contains_key(&id) {
+            let key = (sender, notice.get_unix_day());
+            let (count, expiry_ms) = self.daily_counts.entry(key).or_default();
+            if *count >= MAX_DISPUTES_PER_DAY {
+                return false;
+            }
+            (*count, *expiry_ms) = (*count + 1, notice.get_expiry_ms().max(*expiry_ms));
+            self.sequences.insert(id, self.next_sequence);
+            self.notices.insert(self.next_sequence, notice);
+            self.next_sequence += 1;
+        }
+        true
+    }
+
+    /// Starts or continues the count of `notice`. No share exists before every member has voted.
+    fn collect_votes(
+        &mut self,
+        disputer: MemberId,
+        notice: &Notice,
+        (manifest, secrets): (&Manifest, &AggregatorSecrets),
+    ) -> OfferResult {
+        let id = notice.compute_id();
+        let Some(votes) = self.collections.get(&id) else {
+            let count = self.collection_counts.entry(disputer).or_default();
+            // A replacement of an aggregator lacks the seeds of earlier versions.
+            if *count < MAX_COLLECTIONS_PER_MEMBER && !secrets.seeds.is_empty() {
+                *count += 1;
+                let slots = manifest.members.iter().map(|member| (member.id, None));
+                self.collections.insert(id, slots.collect());
+            }
+            return OfferResult::Listed;
+        };
+        if votes.values().any(Option::is_none) {
+            return OfferResult::Listed;
+        }
+        // Both are in ascending order of member ID.
+        let votes = votes.values().flatten().zip(&secrets.seeds);
+        OfferResult::Counted(compute_share(notice, votes))
+    }
+
+    fn read_notices(&self, cursor: Cursor) -> (Vec<Notice>, Cursor) {
+        let mut next_cursor = match cursor.board_id == self.board_id {
+            true => cursor,
+            false => Cursor {
+                board_id: self.board_id,
+                sequence: 0,
+            },
+        };
+        let mut notices = Vec::new();
+        for (sequence, notice) in (self.notices.range(next_cursor.sequence..)).take(MAX_LIST_LENGTH)
+        {
+            notices.push(*notice);
+            next_cursor.sequence = sequence + 1;
+        }
+        (notices, next_cursor)
+    }
+
+    /// The list starts at a position that `seed` selects, so that no count is always cut off.
+    fn list_missing_votes(&self, member: MemberId, seed: u64) -> Vec<NoticeId> {
+        let mut ids: Vec<_> = (self.collections.iter())
+            .filter_map(|(id, votes)| votes.get(&member)?.is_none().then_some(*id))
+            .collect();
+        if ids.len() > MAX_LIST_LENGTH {
+            let start = seed as usize % ids.len();
+            ids.rotate_left(start);
+            ids.truncate(MAX_LIST_LENGTH);
+        }
+        ids
+    }
+
+    fn remove_outdated(&mut self, unix_ms: i64) {
+        self.cleaned_at_ms = unix_ms;
+        self.collections.clear();
+        self.collection_counts.clear();
+        (self.notices).retain(|_, notice| unix_ms < notice.get_expiry_ms());
+        (self.sequences).retain(|_, sequence| self.notices.contains_key(sequence));
+        (self.daily_counts).retain(|_, (_, expiry_ms)| unix_ms < *expiry_ms);
+    }
+}

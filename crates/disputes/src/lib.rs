@@ -1,0 +1,17 @@
+//! Delivers a dispute to every member, and counts its flaggers without naming one.
+//!
+//! The disputer offers a [`Notice`] to each relay's [`Board`], which every member polls. After the
+//! review period each member masks a [`Ballot`], and a board releases its share of their sum once it
+//! has all of them. Nothing here performs I/O or reads a clock. `docs/disputes.md` describes the protocol.
+
+mod board;
+mod count;
+mod message;
+mod notice;
+
+pub use board::{Board, SecretsSource};
+pub use count::{Ballot, Share, Vote, open_count};
+pub use message::{
+    Cursor, FRAME_TAG, MAX_LIST_LENGTH, OfferResult, Reply, Request, decode_frame, encode_frame,
+};
+pub use notice::{Notice, NoticeId, Offer};

@@ -1,0 +1,257 @@
+//! Delivery and counting, with every party in memory.
+
+use nilhaven_api::DisputeCount;
+use nilhaven_api::limits::{MAX_DISPUTES_PER_DAY, MAX_REVIEW_PERIOD_S};
+use nilhaven_crypto::Token;
+use nilhaven_crypto::sharing::Nonce;
+use nilhaven_disputes::*;
+use nilhaven_manifest::testing::{Consortium, generate_consortium};
+use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+const MEMBER_COUNT: u16 = 6;
+const NOW_S: u32 = 1_800_000_000;
+const DAY_S: u32 = 86_400;
+const TOKEN: Token = Token([7; 16]);
+const DISPUTER: MemberId = MemberId(0);
+/// Members 1, 2 and 4 flag the token, and 2 and 4 have reviewed it.
+const EXPECTED_COUNT: DisputeCount = DisputeCount {
+    flagged_by: 3,
+    reviewed_by: 2,
+};
+
+struct RelayVersions<'a>(&'a Consortium, usize);
+
+impl SecretsSource for RelayVersions<'_> {
+    fn get_version(&self, manifest_version: u32) -> Option<(&Manifest, &AggregatorSecrets)> {
+        (manifest_version == 1).then(|| (&self.0.manifest, &self.0.aggregator_secrets[self.1]))
+    }
+}
+
+struct Fixture {
+    consortium: Consortium,
+    boards: Vec<Board>,
+    rng: StdRng,
+    now_s: u32,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut rng = StdRng::seed_from_u64(1);
+        Self {
+            consortium: generate_consortium(MEMBER_COUNT, 5, 2, 4, &mut rng),
+            boards: (1..=5).map(Board::new).collect(),
+            rng,
+            now_s: NOW_S,
+        }
+    }
+
+    fn create_offer(&mut self, opened_at_s: u32, review_period_s: u32) -> Offer {
+        let version = (1, &self.consortium.member_secrets[0].sealing_key);
+        let rng = &mut self.rng;
+        Offer::new(DISPUTER, &TOKEN, version, opened_at_s, review_period_s, rng)
+    }
+
+    fn send_request(&mut self, relay: usize, sender: MemberId, request: &Request) -> Reply {
+        let versions = RelayVersions(&self.consortium, relay);
+        self.boards[relay].handle_request(sender, request, &versions, i64::from(self.now_s) * 1000)
+    }
+
+    fn send_offer(&mut self, relay: usize, sender: MemberId, offer: Offer) -> OfferResult {
+        let request = Request {
+            offers: vec![(offer, true)],
+            ..Request::default()
+        };
+        self.send_request(relay, sender, &request).offer_results[0]
+    }
+
+    fn poll_relay(&mut self, relay: usize, member: u16, cursor: Cursor) -> Reply {
+        let request = Request {
+            cursor: Some(cursor),
+            ..Request::default()
+        };
+        self.send_request(relay, MemberId(member), &request)
+    }
+
+    fn create_vote(&self, member: u16, notice: &Notice) -> Vote {
+        let ballot = Ballot {
+            is_flagged: [1, 2, 4].contains(&member),
+            is_reviewed: [2, 4].contains(&member),
+            nonce: Nonce([member as u8; 8]),
+        };
+        let secrets = &self.consortium.member_secrets[usize::from(member)];
+        ballot.mask(notice, secrets).unwrap()
+    }
+
+    fn send_vote(&mut self, relay: usize, member: u16, id: NoticeId, vote: Vote) {
+        let request = Request {
+            votes: vec![(id, vote)],
+            ..Request::default()
+        };
+        self.send_request(relay, MemberId(member), &request);
+    }
+
+    /// Has every member vote on `offer` at `relay`, with the vote that `select_notice` gives it.
+    fn collect_share(
+        &mut self,
+        relay: usize,
+        offer: Offer,
+        select_notice: impl Fn(u16) -> Notice,
+    ) -> (u8, Share) {
+        let id = offer.notice.compute_id();
+        for member in 0..MEMBER_COUNT {
+            assert_eq!(self.send_offer(relay, DISPUTER, offer), OfferResult::Listed);
+            let reply = self.poll_relay(relay, member, Cursor::default());
+            assert!(reply.missing_votes.contains(&id));
+            let vote = self.create_vote(member, &select_notice(member));
+            self.send_vote(relay, member, id, vote);
+        }
+        match self.send_offer(relay, DISPUTER, offer) {
+            OfferResult::Counted(share) => (relay as u8, share),
+            other => panic!("expected a share, found {other:?}"),
+        }
+    }
+
+    fn open_count(&self, offer: Offer, shares: &[(u8, Share)]) -> Option<DisputeCount> {
+        let sealing_key = &self.consortium.member_secrets[0].sealing_key;
+        open_count(
+            &offer.notice,
+            &self.consortium.manifest,
+            sealing_key,
+            shares,
+        )
+    }
+}
+
+#[test]
+fn any_three_relays_give_the_count_and_none_gives_a_share_before_the_last_vote() {
+    let mut fixture = Fixture::new();
+    let offer = fixture.create_offer(NOW_S, 60);
+    let shares =
+        Vec::from_iter((0..5).map(|relay| fixture.collect_share(relay, offer, |_| offer.notice)));
+    for quorum in shares.windows(3) {
+        assert_eq!(fixture.open_count(offer, quorum), Some(EXPECTED_COUNT));
+        assert_eq!(fixture.open_count(offer, &quorum[..2]), None);
+    }
+}
+
+#[test]
+fn wrong_share_is_detected_and_a_further_one_replaces_it() {
+    let mut fixture = Fixture::new();
+    let offer = fixture.create_offer(NOW_S, 60);
+    let mut shares =
+        Vec::from_iter((0..4).map(|relay| fixture.collect_share(relay, offer, |_| offer.notice)));
+    shares[0].1 = shares[3].1;
+    assert_eq!(fixture.open_count(offer, &shares[..3]), None);
+    assert_eq!(fixture.open_count(offer, &shares), Some(EXPECTED_COUNT));
+}
+
+#[test]
+fn votes_on_different_notices_give_no_count() {
+    let mut fixture = Fixture::new();
+    let [offer, other] = [(); 2].map(|()| fixture.create_offer(NOW_S, 60));
+    let select_notice = |member| [offer, other][usize::from(member == 5)].notice;
+    let shares =
+        Vec::from_iter((0..5).map(|relay| fixture.collect_share(relay, offer, select_notice)));
+    assert_eq!(fixture.open_count(offer, &shares), None);
+}
+
+#[test]
+fn count_starts_over_with_the_same_shares_after_a_restart_or_a_cleanup() {
+    let mut fixture = Fixture::new();
+    let offer = fixture.create_offer(NOW_S, 60);
+    let expected = fixture.collect_share(0, offer, |_| offer.notice);
+    fixture.boards[0] = Board::new(9);
+    assert_eq!(fixture.collect_share(0, offer, |_| offer.notice), expected);
+    fixture.now_s += 600;
+    assert_eq!(fixture.collect_share(0, offer, |_| offer.notice), expected);
+}
+
+#[test]
+fn poll_returns_each_notice_once_and_again_after_a_restart() {
+    let mut fixture = Fixture::new();
+    let offers =
+        Vec::from_iter((0..1500).map(|index| fixture.create_offer(NOW_S - index * 3600, 60)));
+    for offer in offers.iter().chain(&offers) {
+        assert_eq!(fixture.send_offer(0, DISPUTER, *offer), OfferResult::Listed);
+    }
+    let first = fixture.poll_relay(0, 3, Cursor::default());
+    let second = fixture.poll_relay(0, 3, first.next_cursor);
+    let expected = Vec::from_iter(offers.iter().map(|offer| offer.notice));
+    assert_eq!(first.notices.len(), MAX_LIST_LENGTH);
+    assert_eq!([first.notices, second.notices].concat(), expected);
+    assert_eq!(fixture.poll_relay(0, 3, second.next_cursor).notices, []);
+
+    fixture.boards[0] = Board::new(9);
+    fixture.send_offer(0, DISPUTER, offers[0]);
+    let reply = fixture.poll_relay(0, 3, second.next_cursor);
+    assert_eq!(reply.notices, expected[..1]);
+
+    fixture.now_s = NOW_S + 91 * DAY_S;
+    assert_eq!(fixture.poll_relay(0, 3, Cursor::default()).notices, []);
+}
+
+#[test]
+fn board_refuses_an_offer_over_the_limit_of_another_member_or_out_of_time() {
+    let mut fixture = Fixture::new();
+    let offers = Vec::from_iter((0..=MAX_DISPUTES_PER_DAY).map(|_| fixture.create_offer(NOW_S, 1)));
+    let (excess, allowed) = offers.split_last().unwrap();
+    let result = fixture.send_offer(0, MemberId(1), allowed[0]);
+    assert_eq!(result, OfferResult::Refused);
+    for offer in allowed {
+        assert_eq!(fixture.send_offer(0, DISPUTER, *offer), OfferResult::Listed);
+    }
+    for offer in [
+        *excess,
+        fixture.create_offer(NOW_S + 2 * DAY_S, 1),
+        fixture.create_offer(NOW_S - 91 * DAY_S, 1),
+        fixture.create_offer(NOW_S - DAY_S, MAX_REVIEW_PERIOD_S + 1),
+    ] {
+        assert_eq!(fixture.send_offer(0, DISPUTER, offer), OfferResult::Refused);
+    }
+}
+
+#[test]
+fn member_ignores_a_notice_with_any_altered_byte() {
+    let mut fixture = Fixture::new();
+    let notice = fixture.create_offer(NOW_S, 60).notice;
+    let sealing_key = &fixture.consortium.member_secrets[3].sealing_key;
+    assert_eq!(notice.unseal_token(sealing_key), Some(TOKEN));
+    for index in 1..encode_frame(&notice).len() {
+        let mut frame = encode_frame(&notice);
+        frame[index] ^= 1;
+        let altered: Notice = decode_frame(&frame).unwrap();
+        assert_eq!(altered.unseal_token(sealing_key), None);
+        assert_ne!(altered.compute_id(), notice.compute_id());
+    }
+}
+
+#[test]
+fn dispute_frames_match_the_version_4_fixture() {
+    let lines = include_str!("fixtures/v4-frames.hex").lines();
+    let frames = Vec::from_iter(lines.map(|line| hex::decode(line).unwrap()));
+    let request: Request = decode_frame(&frames[0]).unwrap();
+    let reply: Reply = decode_frame(&frames[1]).unwrap();
+    assert_eq!(frames, [encode_frame(&request), encode_frame(&reply)]);
+
+    let [(offer, true)] = request.offers[..] else {
+        panic!("expected one offer that asks for the count");
+    };
+    let (notice, id) = (offer.notice, offer.notice.compute_id());
+    assert_eq!((notice.opened_at_s, notice.review_period_s), (NOW_S, 60));
+    assert_eq!((request.request_id, request.votes[0].0), (5, id));
+    assert_eq!(
+        (reply.notices, reply.missing_votes),
+        (vec![notice], vec![id])
+    );
+    assert_eq!(request.cursor, Some(reply.next_cursor));
+    assert_eq!(
+        reply.offer_results[..2],
+        [OfferResult::Refused, OfferResult::Listed]
+    );
+    assert_eq!(
+        Fixture::new().send_offer(0, DISPUTER, offer),
+        OfferResult::Listed
+    );
+}

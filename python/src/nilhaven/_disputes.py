@@ -1,0 +1,64 @@
+"""The types of disputes, and their JSON decoding."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Literal
+
+from ._models import Identifier, JsonObject, decode_time
+
+DisputeState = Literal["open", "closed", "cancelled", "expired"]
+Decision = Literal["suspend", "uphold", "retract"]
+
+
+@dataclass(frozen=True, slots=True)
+class DisputeCount:
+    """How many members flagged the identifier, and how many of those reviewed it in time."""
+
+    flagged_by: int
+    reviewed_by: int
+
+
+@dataclass(frozen=True, slots=True)
+class Dispute:
+    """One of the member's own disputes. `count` is None unless `state` is `closed`."""
+
+    dispute_id: str
+    state: DisputeState
+    opened_at: datetime
+    review_ends_at: datetime
+    count: DisputeCount | None
+
+
+@dataclass(frozen=True, slots=True)
+class IncomingDispute:
+    """A dispute about the member's `report_ids`. `identifier` is None once none of them has it."""
+
+    id: str
+    report_ids: tuple[str, ...]
+    identifier: Identifier | None
+    received_at: datetime
+    review_ends_at: datetime
+    decision: Decision | None
+
+
+def decode_dispute(body: JsonObject) -> Dispute:
+    count = body["count"]
+    return Dispute(
+        dispute_id=body["dispute_id"],
+        state=body["state"],
+        opened_at=decode_time(body["opened_at"]),
+        review_ends_at=decode_time(body["review_ends_at"]),
+        count=count and DisputeCount(count["flagged_by"], count["reviewed_by"]),
+    )
+
+
+def decode_incoming_dispute(body: JsonObject) -> IncomingDispute:
+    identifier = body["identifier"]
+    return IncomingDispute(
+        id=body["id"],
+        report_ids=tuple(body["report_ids"]),
+        identifier=identifier and Identifier(identifier["type"], identifier["value"]),
+        received_at=decode_time(body["received_at"]),
+        review_ends_at=decode_time(body["review_ends_at"]),
+        decision=body["decision"],
+    )
