@@ -52,8 +52,12 @@ pub fn compute_square_roots<F: Field>(ratios: &[(F, F)]) -> Vec<(F::Words, F)> {
             roots.push((Words::splat(0), u_v_cubed));
             powers.push(u_v_cubed.mul(&v_squared.square()));
         }
-        // One chain of squarings is limited by latency, so two are interleaved.
-        let (pairs, remainder) = powers.as_chunks_mut::<2>();
+        // One chain of squarings is limited by latency, so up to four are interleaved.
+        let (quadruples, remainder) = powers.as_chunks_mut::<4>();
+        for quadruple in quadruples {
+            *quadruple = compute_root_power(quadruple);
+        }
+        let (pairs, remainder) = remainder.as_chunks_mut::<2>();
         for pair in pairs {
             *pair = compute_root_power(pair);
         }
