@@ -6,7 +6,7 @@
 
 use std::sync::LazyLock;
 
-use wide::u8x16;
+use super::digit_filter::{GROUP_LENGTH, filter_digits};
 
 const LENGTH: u32 = 127;
 pub(super) const WORD_MASK: u128 = (1 << LENGTH) - 1;
@@ -18,22 +18,6 @@ pub(super) const MASK_COUNT: u32 = LENGTH;
 const BASE_MASK: u128 = 0x7ea9_9dd2_c6f6_b648_e17c_ae68_9e28_6081;
 /// The generator polynomial, whose nonzeros are the conjugates of a^-i for i = 7, 19, 21, 23 and 55.
 const GENERATOR: u128 = 0x1988_8058_e2bc_67df_af04_80af;
-/// Sparse parity checks among the positions of [`BASE_MASK`]. They reject all but one in 1,024
-/// wrong masks; decoding applies the other 19 checks.
-const PARITY_CHECKS: [[u32; 7]; 7] = [
-    [7, 37, 52, 74, 81, 95, 123],
-    [14, 21, 35, 63, 74, 104, 119],
-    [21, 28, 42, 70, 81, 111, 126],
-    [13, 35, 42, 56, 84, 95, 125],
-    [26, 41, 63, 70, 84, 112, 123],
-    [13, 41, 52, 82, 97, 119, 126],
-    [26, 37, 67, 82, 104, 111, 125],
-];
-const LONGER_PARITY_CHECKS: [[u32; 8]; 3] = [
-    [27, 51, 67, 70, 74, 76, 112, 119],
-    [7, 13, 21, 25, 54, 97, 102, 111],
-    [14, 26, 42, 50, 67, 77, 95, 108],
-];
 
 /// Completes a codeword from its low 35 bits, which are the message.
 static ENCODER: LazyLock<Completion<5>> = LazyLock::new(|| Completion::new(WORD_MASK));
@@ -60,49 +44,45 @@ pub(super) fn encode_message(message: u64) -> u128 {
     ENCODER.complete_codeword(message.into())
 }
 
-/// Returns each (digit, message) whose codeword equals `word` under the digit's mask. Each digit
-/// is returned for a random word with probability 2^-29.
-#[inline]
-pub(super) fn decode_word(word: u128) -> impl Iterator<Item = (u32, u64)> {
-    let word = word & WORD_MASK;
-    let mut candidates = filter_digits(word);
-    std::iter::from_fn(move || {
+/// Calls `visit` with the index of each of `words`, and each digit and message whose codeword equals
+/// that word under the digit's mask. A random word has each digit with probability 2^-29.
+///
+/// # Panics
+/// If there are more than [`GROUP_LENGTH`] words.
+pub(super) fn decode_group(words: &[u128], mut visit: impl FnMut(usize, u32, u64)) {
+    let mut group = [[0; GROUP_LENGTH]; 2];
+    for (index, &word) in words.iter().enumerate() {
+        (group[0][index], group[1][index]) = (word as u64, (word >> 64) as u64);
+    }
+    let [lows, highs] = filter_digits(&group);
+    // Most words have no candidate. A bitmap of the others saves a mispredicted branch for each.
+    let mut indices = (0..words.len()).fold(0u64, |indices, index| {
+        indices | u64::from(lows[index] | highs[index] != 0) << index
+    });
+    let decoder = &*DECODER;
+    while indices != 0 {
+        let index = indices.trailing_zeros() as usize;
+        indices &= indices - 1;
+        let mut candidates = u128::from(highs[index]) << 64 | u128::from(lows[index]);
         while candidates != 0 {
             let digit = candidates.trailing_zeros();
             candidates &= candidates - 1;
-            let rotated = rotate_right(word, digit);
-            let codeword = DECODER.complete_codeword(rotated);
+            let rotated = rotate_right(words[index] & WORD_MASK, digit);
+            let codeword = decoder.complete_codeword(rotated);
             if (codeword ^ rotated) & BASE_MASK == 0 {
                 let message = rotate_right(codeword, LENGTH - digit) as u64;
-                return Some((digit, message & ((1 << MESSAGE_BITS) - 1)));
+                visit(index, digit, message & ((1 << MESSAGE_BITS) - 1));
             }
         }
-        None
-    })
+    }
 }
 
-/// Returns a bitmap of the digits under whose mask `word` passes the sparse parity checks. The XOR
-/// of a check's rotations of `word` is that check's result for all digits at once.
-fn filter_digits(word: u128) -> u128 {
-    // Each row repeats the word from one of 8 bit offsets, so that a rotation is one unaligned load.
-    let rows: [[[u8; 16]; 2]; 8] = std::array::from_fn(|offset| {
-        [offset, offset + 1].map(|offset| {
-            let rotated = rotate_right(word, offset as u32);
-            (rotated | rotated << LENGTH).to_le_bytes()
-        })
-    });
-    let mut failures = u8x16::splat(0);
-    let mut apply_check = |positions: &[u32]| {
-        failures |= positions.iter().fold(u8x16::splat(0), |parity, &position| {
-            let row = &rows[position as usize % 8].as_flattened()[position as usize / 8..];
-            parity ^ u8x16::from_array(*row.first_chunk().expect("positions are below 128"))
-        });
-    };
-    PARITY_CHECKS.iter().for_each(|check| apply_check(check));
-    LONGER_PARITY_CHECKS
-        .iter()
-        .for_each(|check| apply_check(check));
-    !u128::from_le_bytes(failures.to_array()) & WORD_MASK
+/// Returns each digit and message of one `word`.
+#[cfg(test)]
+pub(super) fn decode_word(word: u128) -> impl Iterator<Item = (u32, u64)> {
+    let mut results = Vec::new();
+    decode_group(&[word], |_, digit, message| results.push((digit, message)));
+    results.into_iter()
 }
 
 #[inline]

@@ -7,6 +7,7 @@
 //! identically distributed.
 
 mod decode;
+mod digit_filter;
 mod encode;
 mod erasure_code;
 #[cfg(test)]

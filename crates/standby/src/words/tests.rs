@@ -3,11 +3,17 @@
 use nilhaven_crypto::sharing::FieldElement;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::decode::{View, list_views};
+use super::decode::{View, decode_views, list_views};
 use super::erasure_code::{decode_word, encode_message};
 use super::{SELECTION_SHIFT, SLOT_COUNT, decode_words, encode_outputs};
 use crate::HolderKind;
 use crate::histograms::Histograms;
+
+impl View {
+    fn decode_value(&self) -> Option<FieldElement> {
+        decode_views(std::slice::from_ref(self))[0]
+    }
+}
 
 const SAMPLE_COUNT: usize = 30_000;
 
