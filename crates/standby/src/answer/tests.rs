@@ -147,3 +147,44 @@ fn a_coordinator_sees_all_levels_alike() {
         );
     }
 }
+
+/// The two holders of a version can run different builds, so every byte of an answer is fixed.
+#[test]
+fn answers_match_their_recorded_hashes() {
+    const TOKEN_COUNT: usize = 1001;
+    let mut input = blake3::Hasher::new().finalize_xof();
+    let mut generate_block = || {
+        let mut block = [0; 16];
+        input.fill(&mut block);
+        block
+    };
+    let blocks: Vec<[[u8; 16]; 3]> = (0..TOKEN_COUNT)
+        .map(|_| std::array::from_fn(|_| generate_block()))
+        .collect();
+    let numbers = || blocks.iter().map(|blocks| u128::from_le_bytes(blocks[0]));
+    let outputs =
+        Vec::from_iter(numbers().map(|number| [number as u64 >> 25, (number >> 84) as u64]));
+    let factors = Vec::from_iter(numbers().map(|number| FieldElement::new(number as u32)));
+    let labels = Vec::from_iter(blocks.iter().map(|blocks| Label(blocks[1])));
+    let tokens = Vec::from_iter(blocks.iter().map(|blocks| Token(blocks[2])));
+    let sealing_key: SealingKey = postcard::from_bytes(&generate_block()).unwrap();
+    let sum_keys = sealing_key.derive_sum_keys(&labels, &tokens);
+    let hashes = [HolderKind::Table, HolderKind::Key].map(|kind| {
+        let answer = encode_answer(kind, &[1; 32], &outputs, &factors, &sum_keys);
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&answer.bytes);
+        for blind in answer.negated_blinds {
+            hasher
+                .update(&blind.tally.to_bytes())
+                .update(&blind.flag.to_bytes());
+        }
+        hasher.finalize().to_hex()[..32].to_owned()
+    });
+    assert_eq!(
+        hashes,
+        [
+            "70005ac58aa89b886422ca15ce931241",
+            "6ca38253955e7afae84c97549997bb40"
+        ]
+    );
+}
