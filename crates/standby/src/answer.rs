@@ -16,7 +16,7 @@ use nilhaven_crypto::sharing::{Contribution, FactorKey, FieldElement, FlagKeys, 
 use serde::{Deserialize, Serialize};
 
 use crate::HolderKind;
-use crate::codes::{Factors, reduce_to_field};
+use crate::codes::Factors;
 use crate::words::{decode_words, encode_outputs};
 
 const ELEMENT_BYTES: usize = 4;
@@ -86,7 +86,7 @@ fn derive_pads(key: [u8; 16], token_count: usize) -> Vec<Pads> {
     Aes128Enc::new(&key.into()).encrypt_blocks(Block::cast_slice_from_core_mut(&mut blocks));
     let read_pads = |limbs: &[[u8; 8]; 4]| {
         let [multiplier, product, tally, flag] =
-            limbs.map(|limb| reduce_to_field(u64::from_le_bytes(limb)));
+            limbs.map(|limb| FieldElement::from_u64(u64::from_le_bytes(limb)));
         Pads {
             multiplier,
             product,

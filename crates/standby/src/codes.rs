@@ -49,20 +49,18 @@ impl From<FieldElement> for Factors {
 }
 
 impl Factors {
-    /// Returns what `bit` adds to the result of [`Self::evaluate_code`].
+    /// Returns what each set bit of a code adds to the function. A delta's code 0 has the negated
+    /// weight of the last bit, and a shard's has 0.
     #[inline]
-    pub fn weigh_bit(self, bit: usize) -> FieldElement {
-        self.value * BIT_WEIGHTS[bit] + self.flag * FLAG_WEIGHTS[bit]
-    }
-
-    #[inline]
-    pub fn evaluate_code(self, layer: Layer, code: u64) -> FieldElement {
-        let offset = match layer {
-            Layer::Shard => FieldElement::new(layer.compute_value(0).value() / FLAG),
-            Layer::Delta => -FieldElement::ONE,
-        };
-        self.value * layer.compute_value(code)
-            + self.flag * (offset + sum_selected(&FLAG_WEIGHTS, code))
+    pub fn compute_bit_weights(self) -> [FieldElement; MAX_CODE_BITS] {
+        std::array::from_fn(|bit| {
+            let multiply = |left: FieldElement, right: FieldElement| {
+                u64::from(left.value()) * u64::from(right.value())
+            };
+            FieldElement::from_u64(
+                multiply(self.value, BIT_WEIGHTS[bit]) + multiply(self.flag, FLAG_WEIGHTS[bit]),
+            )
+        })
     }
 }
 
@@ -135,13 +133,34 @@ impl Layer {
 /// Returns the sum of the `terms` whose bit in `selection` is set, without branching on it.
 #[inline]
 pub(crate) fn sum_selected(terms: &[FieldElement; MAX_CODE_BITS], selection: u64) -> FieldElement {
-    let selected = (0..)
-        .zip(terms)
-        .map(|(bit, term)| u64::from(term.value()) * (selection >> bit & 1));
-    reduce_to_field(selected.sum())
+    FieldElement::from_u64(sum_selected_integers(
+        terms.map(|term| term.value().into()),
+        selection,
+    ))
 }
 
-#[inline]
-pub(crate) fn reduce_to_field(value: u64) -> FieldElement {
-    FieldElement::new((value % u64::from(FieldElement::MODULUS)) as u32)
+/// Returns `minuend` minus the `terms` whose bit in `selection` is set, with one reduction and no branch.
+/// All must be below 2^35.
+#[inline(always)]
+pub(crate) fn subtract_selected(
+    minuend: u64,
+    terms: [u64; MAX_CODE_BITS],
+    selection: u64,
+) -> FieldElement {
+    const BIAS: u64 = (FieldElement::MODULUS as u64) << 7;
+    FieldElement::from_u64(minuend + BIAS - sum_selected_integers(terms, selection))
+}
+
+#[inline(always)]
+fn sum_selected_integers(terms: [u64; MAX_CODE_BITS], selection: u64) -> u64 {
+    (0..)
+        .zip(terms)
+        .map(|(bit, term)| term * (selection >> bit & 1))
+        .sum()
+}
+
+/// Returns an integer below 2^34 that is congruent to `value`.
+#[inline(always)]
+pub(crate) fn reduce_partially(value: u64) -> u64 {
+    (value & u64::from(FieldElement::MODULUS)) + (value >> 31)
 }

@@ -52,7 +52,7 @@ impl FieldElement {
 
     /// Reduces a 64-bit integer. A uniform input gives an output within 2^-33 of uniform.
     #[inline]
-    pub(super) const fn from_u64(value: u64) -> Self {
+    pub const fn from_u64(value: u64) -> Self {
         let modulus = Self::MODULUS as u64;
         let folded = (value & modulus) + (value >> 31);
         Self::reduce_once(((folded & modulus) + (folded >> 31)) as u32)

@@ -12,7 +12,7 @@ use super::{
     locate_corrections, locate_slots,
 };
 use crate::HolderKind;
-use crate::codes::{Factors, Layer, MAX_CODE_BITS, reduce_to_field, sum_selected};
+use crate::codes::{Factors, Layer, MAX_CODE_BITS, reduce_partially, subtract_selected};
 
 /// The tokens whose AES blocks are encrypted together. It keeps them in the L1 cache, and their
 /// count a multiple of the 64 that the widest AES backend pipelines.
@@ -40,32 +40,48 @@ pub(crate) fn encode_outputs<F: Into<Factors>>(
         HolderKind::Table => Vec::new(),
         HolderKind::Key => vec![FieldElement::ZERO; outputs.len()],
     };
-    let mut headers = [Header::default(); 2 * CHUNK_LENGTH];
-    let mut slots = [SlotBlocks::default(); 2 * CHUNK_LENGTH];
+    let mut headers = [[Header::default(); 2]; CHUNK_LENGTH];
+    let mut slots = [[SlotBlocks::default(); 2]; CHUNK_LENGTH];
     for (chunk_index, outputs) in outputs.chunks(CHUNK_LENGTH).enumerate() {
-        let outputs = outputs.as_flattened();
         let (headers, slots) = (&mut headers[..outputs.len()], &mut slots[..outputs.len()]);
-        let lookups = outputs.iter().enumerate().map(|(index, &output)| Lookup {
-            position: chunk_index * CHUNK_LENGTH + index / 2,
-            layer: Layer::ALL[index % 2],
-            output,
+        // Both layers of a token are written out, so that each is compiled for its constants.
+        let lookups = outputs.iter().enumerate().map(|(index, outputs)| {
+            Layer::ALL.map(|layer| Lookup {
+                position: chunk_index * CHUNK_LENGTH + index,
+                layer,
+                output: outputs[layer as usize],
+            })
         });
-        for (lookup, header) in lookups.clone().zip(&mut *headers) {
-            *header = lookup.create_header_inputs();
+        for ([shard, delta], headers) in lookups.clone().zip(&mut *headers) {
+            *headers = [shard.create_header_inputs(), delta.create_header_inputs()];
         }
-        encrypt_blocks(headers.as_flattened_mut());
-        for ((lookup, header), slots) in lookups.clone().zip(&*headers).zip(&mut *slots) {
-            *slots = lookup.create_slot_inputs(kind, read_hash(header));
+        encrypt_blocks(headers.as_flattened_mut().as_flattened_mut());
+        for (([shard, delta], headers), slots) in lookups.clone().zip(&*headers).zip(&mut *slots) {
+            slots[0] = shard.create_slot_inputs(kind, read_hash(&headers[0]));
+            slots[1] = delta.create_slot_inputs(kind, read_hash(&headers[1]));
         }
-        encrypt_blocks(slots.as_flattened_mut().as_flattened_mut());
-        for ((lookup, header), slots) in lookups.zip(&*headers).zip(&*slots) {
-            let bytes = &mut words[lookup.position * kind.get_word_bytes()..];
+        encrypt_blocks(
+            slots
+                .as_flattened_mut()
+                .as_flattened_mut()
+                .as_flattened_mut(),
+        );
+        for (([shard, delta], headers), slots) in lookups.zip(&*headers).zip(&*slots) {
+            let position = shard.position;
+            let bytes = &mut words[position * kind.get_word_bytes()..];
             match kind {
-                HolderKind::Table => lookup.write_table_words(header, slots, bytes),
+                HolderKind::Table => {
+                    shard.write_table_words(&headers[0], &slots[0], bytes);
+                    delta.write_table_words(&headers[1], &slots[1], bytes);
+                }
                 HolderKind::Key => {
-                    let factors = get_factors(lookup.position).into();
-                    negated_blinds[lookup.position] -=
-                        lookup.write_key_words(header, slots, factors, bytes)
+                    let weights = get_factors(position)
+                        .into()
+                        .compute_bit_weights()
+                        .map(widen_element);
+                    let blind = shard.write_key_words(&headers[0], &slots[0], weights, bytes)
+                        + delta.write_key_words(&headers[1], &slots[1], weights, bytes);
+                    negated_blinds[position] = -blind;
                 }
             }
         }
@@ -121,10 +137,11 @@ impl Lookup {
         })
     }
 
+    #[inline(always)]
     fn write_table_words(self, header: &Header, slots: &SlotBlocks, bytes: &mut [u8]) {
         let shared = SharedRandomness::read(header);
         let selection = self.layer.truncate_code(self.output ^ shared.code_mask);
-        let element = shared.offset - sum_selected(&shared.correction_pads, selection);
+        let element = subtract_selected(shared.offset, shared.correction_pads, selection);
         let mut words = apply_masks(slots, |slot| match slot {
             HIT_SLOT => !get_mask(shared.hit_digit),
             _ => get_digit_mask(header, slot),
@@ -134,25 +151,34 @@ impl Lookup {
     }
 
     /// Returns the blind.
+    #[inline(always)]
     fn write_key_words(
         self,
         header: &Header,
         slots: &SlotBlocks,
-        factors: Factors,
+        bit_weights: [u64; MAX_CODE_BITS],
         bytes: &mut [u8],
     ) -> FieldElement {
         let shared = SharedRandomness::read(header);
         // On a hit, the code is this share XOR the table holder's selection.
         let code_share = self.layer.truncate_code(self.output ^ shared.code_mask);
-        let blind = shared.offset - factors.evaluate_code(self.layer, code_share);
-        let corrections = from_fn(|bit| {
+        let offset = match self.layer {
+            Layer::Shard => shared.offset,
+            Layer::Delta => shared.offset + bit_weights[MAX_CODE_BITS - 1],
+        };
+        let blind = subtract_selected(offset, bit_weights, code_share);
+        let corrections: [_; MAX_CODE_BITS] = from_fn(|bit| {
             // Complementing all 31 bits negates a field element.
-            let sign_mask = (code_share >> bit & 1) as u32 * FieldElement::MODULUS;
-            shared.correction_pads[bit]
-                + FieldElement::new(factors.weigh_bit(bit).value() ^ sign_mask)
+            let sign_mask = (code_share >> bit & 1) * u64::from(FieldElement::MODULUS);
+            FieldElement::from_u64(shared.correction_pads[bit] + (bit_weights[bit] ^ sign_mask))
         });
         let selection = self.layer.truncate_code(shared.miss_selection);
-        let codeword = encode_slot(blind - sum_selected(&corrections, selection), selection);
+        let element = subtract_selected(
+            widen_element(blind),
+            corrections.map(widen_element),
+            selection,
+        );
+        let codeword = encode_slot(element, selection);
         let mut words = apply_masks(slots, |slot| match slot {
             HIT_SLOT => 0,
             _ => !get_digit_mask(header, slot),
@@ -171,8 +197,9 @@ impl Lookup {
 
 /// The values of one lookup that both holders know, and the coordinator does not.
 struct SharedRandomness {
-    offset: FieldElement,
-    correction_pads: [FieldElement; MAX_CODE_BITS],
+    /// This and the pads are partially reduced field elements.
+    offset: u64,
+    correction_pads: [u64; MAX_CODE_BITS],
     code_mask: u64,
     /// The selection that a miss decodes to, so that it is distributed like a hit's.
     miss_selection: u64,
@@ -188,14 +215,18 @@ impl SharedRandomness {
         let read_limb = |index: usize| u64::from_le_bytes(limbs[index]);
         let bits = read_limb(0);
         Self {
-            offset: reduce_to_field(read_limb(1)),
-            correction_pads: from_fn(|bit| reduce_to_field(read_limb(2 + bit))),
+            offset: reduce_partially(read_limb(1)),
+            correction_pads: from_fn(|bit| reduce_partially(read_limb(2 + bit))),
             code_mask: bits & 0xf,
             miss_selection: bits >> 4 & 0xf,
             rotation: (bits >> 8) as usize % SLOT_COUNT,
             hit_digit: ((bits >> 10) % u64::from(MASK_COUNT)) as u32,
         }
     }
+}
+
+fn widen_element(element: FieldElement) -> u64 {
+    element.value().into()
 }
 
 fn read_hash(header: &Header) -> u32 {
@@ -207,6 +238,7 @@ fn get_digit_mask(header: &Header, slot: usize) -> u128 {
 }
 
 /// Returns each slot's pad, XORed with its noise under the mask that `select_mask` returns.
+#[inline(always)]
 fn apply_masks(slots: &SlotBlocks, select_mask: impl Fn(usize) -> u128) -> [u128; SLOT_COUNT] {
     from_fn(|slot| {
         let [pad, noise] = slots[slot];
@@ -218,6 +250,7 @@ fn encode_slot(element: FieldElement, selection: u64) -> u128 {
     encode_message(u64::from(element.value()) | selection << SELECTION_SHIFT)
 }
 
+#[inline(always)]
 fn write_slots(words: [u128; SLOT_COUNT], rotation: usize, bytes: &mut [u8]) {
     let (fields, _) = bytes.as_chunks_mut();
     for (slot, word) in words.into_iter().enumerate() {
