@@ -3,15 +3,11 @@
 use std::fmt;
 
 use aes::cipher::consts::U16;
-use aes::cipher::{
-    BlockCipherEncBackend, BlockCipherEncClosure, BlockCipherEncrypt, BlockSizeUser, KeyInit,
-    ParBlocks,
-};
+use aes::cipher::{BlockCipherEncClosure, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128Enc, Block};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::Label;
 use crate::encoding::SecretBytes;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,57 +38,9 @@ impl AesKey {
             .encrypt_blocks(Block::cast_slice_from_core_mut(blocks));
     }
 
-    /// Computes the CBC-MAC of `prefix` followed by each of `labels`, and passes the outputs to
-    /// `consume_outputs` in consecutive slices, each with the index of its first label.
-    /// CBC-MAC is a PRF here because every message has exactly two blocks.
-    pub fn compute_macs(
-        &self,
-        prefix: [u8; 16],
-        labels: &[Label],
-        consume_outputs: impl FnMut(usize, &[[u8; 16]]),
-    ) {
-        self.cipher.encrypt_with_backend(MacBatch {
-            prefix,
-            labels,
-            consume_outputs,
-        });
-    }
-}
-
-/// Runs inside the cipher's backend dispatch, so that the round keys stay in registers and
-/// `consume_outputs` is compiled for the backend's vector instructions.
-struct MacBatch<'a, F> {
-    prefix: [u8; 16],
-    labels: &'a [Label],
-    consume_outputs: F,
-}
-
-impl<F> BlockSizeUser for MacBatch<'_, F> {
-    type BlockSize = U16;
-}
-
-impl<F: FnMut(usize, &[[u8; 16]])> BlockCipherEncClosure for MacBatch<'_, F> {
-    #[inline(always)]
-    fn call<B: BlockCipherEncBackend<BlockSize = U16>>(mut self, backend: &B) {
-        let mut chaining_value = Block::from(self.prefix);
-        backend.encrypt_block_inplace(&mut chaining_value);
-        let mut blocks = ParBlocks::<B>::default();
-        let chunk_length = blocks.len();
-        for (chunk_index, labels) in self.labels.chunks(chunk_length).enumerate() {
-            for (block, label) in blocks.iter_mut().zip(labels) {
-                *block = xor_blocks(chaining_value.into(), label.0).into();
-            }
-            // A whole chunk takes about as long as a quarter of its blocks one at a time.
-            if 4 * labels.len() < chunk_length {
-                for block in &mut blocks[..labels.len()] {
-                    backend.encrypt_block_inplace(block);
-                }
-            } else {
-                backend.encrypt_par_blocks_inplace(&mut blocks);
-            }
-            let outputs = Block::cast_slice_to_core(&blocks[..labels.len()]);
-            (self.consume_outputs)(chunk_index * chunk_length, outputs);
-        }
+    /// Calls `closure` with the cipher's fastest backend, and compiles it for that backend's instructions.
+    pub fn run_with_backend(&self, closure: impl BlockCipherEncClosure<BlockSize = U16>) {
+        self.cipher.encrypt_with_backend(closure);
     }
 }
 

@@ -3,12 +3,13 @@
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use super::mac_sums::MacSums;
 use super::shamir::evaluate_vanishing_polynomial;
 use super::{Contribution, FieldElement};
 use crate::block_cipher::AesKey;
 use crate::{Label, MAX_AGGREGATORS, get_threshold};
 
-/// Labels whose unreduced sums are held on the stack at once.
+/// Labels whose sums are computed together, which keeps them in the L1 cache.
 const CHUNK_LENGTH: usize = 256;
 
 /// A random value that a member chooses for each response, so that no mask is used twice.
@@ -246,16 +247,23 @@ pub fn add_mask_shares(
     add_weighted_outputs(terms, labels, reduce_half, sums);
 }
 
+/// Lists each response's first seed, then each one's second, and so on, so that equal weights are adjacent.
 fn list_terms<'a>(
     responses: &[ResponseSeeds<'a>],
     select_context: impl Fn(Contexts) -> [u8; 16] + Copy,
 ) -> impl Iterator<Item = (&'a AesKey, [u8; 16], FieldElement)> + Clone {
-    responses
-        .iter()
-        .flat_map(move |&ResponseSeeds { seeds, contexts }| {
-            let weighted_seeds = seeds.seeds.iter().zip(&seeds.weights);
-            weighted_seeds.map(move |(seed, &weight)| (seed, select_context(contexts), weight))
-        })
+    let seed_counts = responses.iter().map(|response| response.seeds.seeds.len());
+    (0..seed_counts.max().unwrap_or(0)).flat_map(move |index| {
+        responses
+            .iter()
+            .filter_map(move |&ResponseSeeds { seeds, contexts }| {
+                Some((
+                    seeds.seeds.get(index)?,
+                    select_context(contexts),
+                    seeds.weights[index],
+                ))
+            })
+    })
 }
 
 impl TryFrom<EncodedMemberSeeds> for MemberSeeds {
@@ -382,16 +390,15 @@ fn add_weighted_outputs<'a, T: std::ops::AddAssign>(
         .chunks(CHUNK_LENGTH)
         .zip(sums.chunks_mut(CHUNK_LENGTH))
     {
-        // A term is below 2^34, so one reduction suffices for 2^30 of them.
-        let mut wide_sums = [[0u64; 2]; CHUNK_LENGTH];
-        for (seed, context, weight) in terms.clone() {
-            let wide_sums = &mut wide_sums;
-            seed.compute_macs(context, labels, move |start, outputs| {
-                let wide_sums = wide_sums[start..].as_flattened_mut().iter_mut();
-                for (wide_sum, bytes) in wide_sums.zip(outputs.as_flattened().as_chunks().0) {
-                    *wide_sum += weight.multiply_unreduced(u64::from_le_bytes(*bytes));
-                }
-            });
+        let mut mac_sums = MacSums::new(labels);
+        let mut wide_sums = vec![[0; 2]; labels.len()];
+        let mut terms = terms.clone().peekable();
+        while let Some((seed, context, weight)) = terms.next() {
+            mac_sums.add_macs(seed, context);
+            // Adjacent terms of one public weight share a multiplication.
+            if terms.peek().is_none_or(|next| next.2 != weight) {
+                mac_sums.move_weighted_sums(weight, &mut wide_sums);
+            }
         }
         for (sum, halves) in sums.iter_mut().zip(&wide_sums) {
             *sum += reduce_sums(*halves);

@@ -7,6 +7,7 @@
 mod contribution;
 mod field;
 mod flag_keys;
+mod mac_sums;
 mod masks;
 mod shamir;
 mod sum_key;
