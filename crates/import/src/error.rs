@@ -101,6 +101,16 @@ pub enum ImportError {
     },
     #[error("the node returned {actual} results for {expected} reports")]
     ResultCountMismatch { expected: usize, actual: usize },
+    #[error("the node returned {actual} verdicts for {expected} identifiers")]
+    VerdictCountMismatch { expected: usize, actual: usize },
+    #[error("{} would be overwritten; give the input, the result and the changes different names", .0.display())]
+    ScreenPathReused(PathBuf),
+    #[error("another screening is writing {}", .0.display())]
+    ScreeningRunning(PathBuf),
+    #[error("no query has got a complete verdict for {timeout_s} s: {cause}")]
+    ScreeningStalled { timeout_s: u64, cause: String },
+    #[error("line {line} of {} is not part of a file that `nilhaven screen` has written as --output", path.display())]
+    NotScreeningResult { path: PathBuf, line: u64 },
     #[error(transparent)]
     Client(#[from] ClientError),
 }

@@ -1,4 +1,5 @@
 //! Bulk transfer of a member's reports: import from CSV and JSON Lines, export, backup, restore.
+//! Also the screening of a file, which reads it as an import does.
 //!
 //! Every operation streams, so its memory does not depend on the number of reports.
 //! `docs/import.md` describes the file formats.
@@ -17,6 +18,7 @@ mod quota_pacer;
 mod read;
 mod rejections;
 mod restore_budget;
+mod screen;
 mod spreadsheet;
 mod store_identity;
 mod upload;
@@ -30,7 +32,8 @@ pub use import::{ImportJob, ImportSummary, import_file};
 pub use output::AtomicFile;
 pub use read::{
     CategoryLabel, ColumnMapping, DateOrder, DecimalSeparator, DevicePattern, DroppedCell, Field,
-    Format, ParsedReport, ReadOptions, Rejection, ReportReader, SkippedRows, parse_category,
-    parse_timestamp,
+    Format, IdentifierReader, ParsedReport, ReadOptions, Rejection, ReportReader, SkippedRows,
+    parse_category, parse_timestamp,
 };
+pub use screen::{ScreenJob, ScreenProgress, ScreenSummary, screen_file};
 pub use upload::{DEFAULT_CONCURRENCY, OutcomeCounts};

@@ -97,7 +97,8 @@ impl ColumnSamples {
             })
     }
 
-    fn check_columns(&self, options: &ReadOptions) -> Result<(), String> {
+    /// Like [`Self::check_choices`], without the advice on report IDs.
+    pub fn check_columns(&self, options: &ReadOptions) -> Result<(), String> {
         let mappings = &options.columns;
         let list_columns = || {
             (self.0.iter())

@@ -9,7 +9,7 @@ use super::MAX_ROW_BYTES;
 use crate::{ImportError, spreadsheet::unescape_cell};
 
 #[derive(Clone, Default)]
-pub(super) struct Record {
+pub(crate) struct Record {
     pub line: u64,
     pub cells: Vec<String>,
     /// The indexes of the cells that start with a quote, in ascending order.
@@ -56,7 +56,7 @@ impl LineCounter {
 
 /// Splits text into records. `csv::Reader` is unsuitable: it buffers a record of any length, and
 /// its line numbers point before preceding empty lines.
-pub(super) struct RecordReader<R> {
+pub(crate) struct RecordReader<R> {
     input: R,
     parser: csv_core::Reader,
     lines: LineCounter,

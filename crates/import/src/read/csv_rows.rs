@@ -17,6 +17,7 @@ use super::{
 };
 use crate::ImportError;
 
+pub(super) const DERIVED_ID_NOTE: &str = ", report_id derived from each row's content";
 const LINE_BREAK_CAUSE: &str = "the row and an adjacent one may be parts of one row; check for a line break in an unquoted cell";
 
 /// A record that is neither skipped nor a header.
@@ -94,13 +95,11 @@ impl CsvRows {
 
     pub fn describe_columns(&self) -> String {
         let CsvLayout { header, fields, .. } = &self.layout;
-        let mut parts: Vec<_> = (header.iter().zip(fields))
+        let parts: Vec<_> = (header.iter().zip(fields))
             .map(|(name, field)| describe_column(name, *field))
             .collect();
-        if !fields.contains(&Some(Field::ReportId)) {
-            parts.push("report_id derived from each row's content".to_owned());
-        }
-        parts.join(", ")
+        let has_id = fields.contains(&Some(Field::ReportId));
+        parts.join(", ") + if has_id { "" } else { DERIVED_ID_NOTE }
     }
 
     fn read_data_record(&mut self) -> Result<Option<DataRecord>, ImportError> {

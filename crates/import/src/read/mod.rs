@@ -14,6 +14,7 @@ mod date;
 mod derived_ids;
 mod device_descriptions;
 mod device_format;
+mod identifier_rows;
 mod identifiers;
 mod json_rows;
 mod neighbors;
@@ -39,14 +40,17 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use nilhaven_api::{ValidReport, limits::MAX_REPORT_IDENTIFIERS};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::convert::OMITTED_ID_CAUSE;
 pub use self::{
     category::{CategoryLabel, parse_category},
     columns::{ColumnMapping, Field},
     date::parse_timestamp,
     device_format::DevicePattern,
+    identifier_rows::IdentifierReader,
     options::{DateOrder, DecimalSeparator, Format, ReadOptions},
     survey::SkippedRows,
+};
+pub(crate) use self::{
+    convert::OMITTED_ID_CAUSE, csv_records::RecordReader, identifier_rows::IdentifierRow,
 };
 use self::{
     convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows, derived_ids::DerivedIds,

@@ -59,16 +59,14 @@ pub struct UploadArgs {
     pub json: bool,
 }
 
+/// The options that import shares with screen: those that find a file's identifiers.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Input")]
-struct InputArgs {
+pub struct ColumnArgs {
     /// Read the column or JSON key NAME as FIELD, such as report_id=Case or iban=Payee. The field
     /// `ignore` skips a column. May be repeated.
     #[arg(long = "column", visible_alias = "map", value_name = "FIELD=NAME")]
     columns: Vec<ColumnMapping>,
-    /// Read the value LABEL of the category column as CATEGORY, such as card_fraud=CNP. May be repeated.
-    #[arg(long = "category-label", value_name = "CATEGORY=LABEL")]
-    category_labels: Vec<CategoryLabel>,
     /// [default: from the file's extension or content]
     #[arg(long)]
     format: Option<Format>,
@@ -84,6 +82,38 @@ struct InputArgs {
     /// Regular expression that every device ID matches in full, for IDs that look like words or counts.
     #[arg(long, value_name = "REGEX")]
     device_pattern: Option<DevicePattern>,
+    /// Identifier type of rows that have none.
+    #[arg(long = "type", value_name = "TYPE")]
+    identifier_type: Option<IdentifierType>,
+    /// Country of phone numbers that have none.
+    #[arg(long, value_name = "CODE")]
+    country: Option<String>,
+}
+
+impl From<ColumnArgs> for ReadOptions {
+    fn from(args: ColumnArgs) -> Self {
+        Self {
+            columns: args.columns,
+            format: args.format,
+            encoding: args.encoding,
+            delimiter: args.delimiter,
+            header_line: args.header_line,
+            device_pattern: args.device_pattern,
+            identifier_type: args.identifier_type,
+            country: args.country,
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Input")]
+struct InputArgs {
+    #[command(flatten)]
+    columns: ColumnArgs,
+    /// Read the value LABEL of the category column as CATEGORY, such as card_fraud=CNP. May be repeated.
+    #[arg(long = "category-label", value_name = "CATEGORY=LABEL")]
+    category_labels: Vec<CategoryLabel>,
     /// How to read a date such as 01/02/2024, which is otherwise rejected.
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
@@ -93,12 +123,6 @@ struct InputArgs {
     /// How to read an amount such as 1.250, which is otherwise rejected.
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
-    /// Identifier type of rows that have none.
-    #[arg(long = "type", value_name = "TYPE")]
-    identifier_type: Option<IdentifierType>,
-    /// Country of phone numbers that have none.
-    #[arg(long, value_name = "CODE")]
-    country: Option<String>,
     /// Category of rows that have none.
     #[arg(long, value_parser = parse_category)]
     category: Option<Category>,
@@ -138,21 +162,14 @@ impl TryFrom<InputArgs> for ReadOptions {
     fn try_from(args: InputArgs) -> anyhow::Result<Self> {
         Ok(Self {
             confirmed_at: args.parse_confirmed_at()?,
-            format: args.format,
-            encoding: args.encoding,
-            delimiter: args.delimiter,
-            header_line: args.header_line,
-            device_pattern: args.device_pattern,
-            columns: args.columns,
             category_labels: args.category_labels,
             date_order: args.date_order,
             time_zone: args.time_zone,
             decimal_separator: args.decimal_separator,
-            identifier_type: args.identifier_type,
-            country: args.country,
             category: args.category,
             currency: args.currency,
             skip_invalid: args.skip_invalid,
+            ..args.columns.into()
         })
     }
 }
@@ -181,15 +198,11 @@ struct ImportOutput<'a> {
     elapsed_s: f64,
 }
 
-pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
-    let mut options = ReadOptions::try_from(args.input)?;
-    options.format = options.format.or(Format::from_path(&args.file));
-    let input = InputFile::open(&args.file)?;
-    let reader = ReportReader::open(&input.path, options)?;
-    if let Some(columns) = reader.column_summary() {
+/// Prints how the columns of an input are read, and which of its lines are skipped.
+pub fn print_layout(column_summary: Option<&str>, skipped: &SkippedRows) {
+    if let Some(columns) = column_summary {
         eprintln!("columns: {columns}");
     }
-    let skipped = reader.skipped_rows().clone();
     if skipped.skipped_rows > 0 {
         let lines = Vec::from_iter(skipped.first_skipped_lines.iter().map(u64::to_string));
         let is_complete = lines.len() as u64 == skipped.skipped_rows;
@@ -200,6 +213,15 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
             if is_complete { "" } else { ", ..." }
         );
     }
+}
+
+pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
+    let mut options = ReadOptions::try_from(args.input)?;
+    options.format = options.format.or(Format::from_path(&args.file));
+    let input = InputFile::open(&args.file)?;
+    let reader = ReportReader::open(&input.path, options)?;
+    let skipped = reader.skipped_rows().clone();
+    print_layout(reader.column_summary(), &skipped);
     if args.dry_run {
         return print_reports(reader);
     }

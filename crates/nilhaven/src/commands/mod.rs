@@ -26,6 +26,7 @@ mod repair;
 mod report;
 mod report_amendment;
 mod rescore;
+mod screen;
 mod status;
 mod token;
 
@@ -53,6 +54,8 @@ pub enum Command {
     Bench(bench::Args),
     /// Ask the consortium about identifiers.
     Query(query::QueryArgs),
+    /// Get a verdict for every row of a CSV or JSON Lines file, with background queries.
+    Screen(screen::ScreenArgs),
     /// Show the coordinator, the stage times and the cause of a recent slow or refused query.
     Explain(explain::ExplainArgs),
     /// Save a fraud report, or get, search for, retract or purge reports.
@@ -115,6 +118,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         #[cfg(feature = "testing")]
         Command::Bench(args) => bench::run_bench(args),
         Command::Query(args) => query::run_query(args),
+        Command::Screen(args) => screen::run_screen(args),
         Command::Explain(args) => explain::run_explain(args),
         Command::Report(args) => report::run_report(args),
         Command::Dispute(args) => dispute::run_dispute(args),

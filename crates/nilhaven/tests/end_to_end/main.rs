@@ -28,6 +28,7 @@ mod quotas;
 mod relay_recovery;
 mod retokenization;
 mod scoring_service;
+mod screening;
 mod staged_import;
 mod stalled_output;
 mod status;

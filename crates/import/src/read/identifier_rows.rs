@@ -1,0 +1,106 @@
+//! Reads only the identifiers of each row, for a screening.
+
+use std::path::Path;
+
+use jiff::Timestamp;
+use nilhaven_api::{Category, NormalizedIdentifier};
+
+use super::{
+    ReadOptions, ReportReader, Row, SkippedRows, convert::NO_IDENTIFIER_CAUSE,
+    identifiers::RowIdentifiers,
+};
+use crate::ImportError;
+
+/// One row of the input.
+pub(crate) struct IdentifierRow {
+    /// The line on which the row starts, from 1.
+    pub line: u64,
+    pub cells: Vec<String>,
+    /// The valid identifiers, sorted and distinct.
+    pub identifiers: Vec<NormalizedIdentifier>,
+    /// Why an identifier of the row is not among them, or why it has none.
+    pub error: Option<String>,
+}
+
+/// Reads the identifier columns of a file as an import does, and ignores the other fields of a report.
+pub struct IdentifierReader {
+    pub(crate) reader: ReportReader,
+    row_count: u64,
+}
+
+impl IdentifierReader {
+    /// Opens the regular file `path`, and reads it once in full to check its headers and columns.
+    pub fn open(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
+        let options = ReadOptions {
+            // With these defaults, a header needs no column for them.
+            category: Some(Category::Other),
+            confirmed_at: Some(Timestamp::UNIX_EPOCH),
+            skip_invalid: true,
+            ..options
+        };
+        let open_reader = || ReportReader::open_rows(path, options.clone(), |_| true);
+        let mut first_pass = open_reader()?;
+        let row_count = (first_pass.rows).try_fold(0, |count, row| row.map(|_| count + 1))?;
+        let survey = first_pass.survey.lock();
+        (survey.samples.check_columns(&options)).map_err(ImportError::InvalidMapping)?;
+        let mut reader = open_reader()?;
+        reader.skipped_rows = survey.skipped.clone();
+        if let Some(keys) = survey.describe_keys(&options.columns) {
+            (survey.check_keys(&options.columns)).map_err(ImportError::InvalidMapping)?;
+            reader.column_summary = Some(keys);
+        }
+        Ok(Self { reader, row_count })
+    }
+
+    /// Returns which columns or JSON keys are read as which fields, and which are ignored.
+    pub fn column_summary(&self) -> Option<&str> {
+        let summary = self.reader.column_summary()?;
+        Some(summary.trim_end_matches(super::csv_rows::DERIVED_ID_NOTE))
+    }
+
+    /// Returns the rows that hold no data.
+    pub fn skipped_rows(&self) -> &SkippedRows {
+        self.reader.skipped_rows()
+    }
+
+    /// Returns the number of all other rows.
+    pub fn row_count(&self) -> u64 {
+        self.row_count
+    }
+
+    /// Returns the next row that starts after `line`.
+    pub(crate) fn read_row_after(
+        &mut self,
+        line: u64,
+    ) -> Result<Option<IdentifierRow>, ImportError> {
+        let is_unread =
+            |row: &Result<Row, ImportError>| !row.as_ref().is_ok_and(|row| row.line <= line);
+        let row = self.reader.rows.find(is_unread).transpose()?;
+        Ok(row.map(|row| convert_row(row, &self.reader.options)))
+    }
+}
+
+fn convert_row(row: Row, options: &ReadOptions) -> IdentifierRow {
+    let mut found = RowIdentifiers::default();
+    if row.values.defect.is_none() {
+        for values in std::iter::once(&row.values).chain(&row.values.nested) {
+            values.collect_identifiers(options, &mut found);
+        }
+    }
+    found.valid.sort_unstable();
+    found.valid.dedup();
+    let error = (row.values.defect)
+        .or(found.invalid.into_iter().next().map(|(cause, _)| cause))
+        .or_else(|| {
+            found
+                .valid
+                .is_empty()
+                .then(|| NO_IDENTIFIER_CAUSE.to_owned())
+        });
+    IdentifierRow {
+        line: row.line,
+        cells: row.cells,
+        identifiers: found.valid,
+        error,
+    }
+}

@@ -1,0 +1,383 @@
+//! A screening against an in-memory node.
+
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use nilhaven_api::*;
+use nilhaven_client::{Client, ClientConfig};
+use nilhaven_import::*;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+#[derive(Default)]
+struct Node {
+    /// Each value with the number of members that flag it.
+    flags: Vec<(&'static str, u32)>,
+    /// The values of the queries that have got a complete verdict, in order.
+    answered_values: Vec<String>,
+    request_count: usize,
+    /// Whether every other request fails, in a different way each time.
+    is_unreliable: bool,
+    /// A query with this value gets a permanent error.
+    forbidden_value: Option<String>,
+    /// Whether every verdict would omit a member.
+    lacks_member: bool,
+}
+
+async fn answer_query(
+    State(node): State<Arc<Mutex<Node>>>,
+    Json(query): Json<QueryRequest>,
+) -> Response {
+    assert_eq!(
+        (query.priority, query.require_complete),
+        (Some(Priority::Background), Some(true))
+    );
+    let (mut node, query_id) = (node.lock(), query.query_id.unwrap());
+    node.request_count += 1;
+    let values = Vec::from_iter(
+        query
+            .identifiers
+            .into_iter()
+            .map(|identifier| identifier.value),
+    );
+    let refuse = |cause, is_final| {
+        let refusal = RefusalResponse {
+            query_id,
+            is_final,
+            cause,
+            min_responders: 2,
+        };
+        Json(QueryResponse::NotEnoughMembers(refusal)).into_response()
+    };
+    let reject = |code: ProblemCode| {
+        (
+            StatusCode::from_u16(code.get_status()).unwrap(),
+            Json(Problem::new(code, "")),
+        )
+            .into_response()
+    };
+    let failure = (node.is_unreliable).then_some(node.request_count % 8);
+    match failure {
+        _ if values
+            .iter()
+            .any(|value| Some(value) == node.forbidden_value.as_ref()) =>
+        {
+            return reject(ProblemCode::Forbidden);
+        }
+        _ if node.lacks_member => return refuse(RefusalCause::TooFewResponders, false),
+        Some(1) => return refuse(RefusalCause::Overloaded, false),
+        Some(3) => return refuse(RefusalCause::TooFewResponders, true),
+        Some(5) => return reject(ProblemCode::QuotaExceeded),
+        _ => {}
+    }
+    let is_complete = failure != Some(7);
+    let create_entry = |value: &String| {
+        let flag = node
+            .flags
+            .iter()
+            .find(|flag| flag.0 == value && is_complete);
+        let flagged_by = flag.map_or(0, |flag| flag.1);
+        IdentifierEntry::Queried(IdentifierResult {
+            verdict: [Verdict::Clear, Verdict::Suspicious, Verdict::KnownFraud]
+                [flagged_by.min(2) as usize],
+            score_sum: 2 * flagged_by,
+            flagged_by,
+            is_tampered: false,
+        })
+    };
+    let verdict = VerdictResponse {
+        query_id,
+        is_final: true,
+        verdict: Verdict::Clear,
+        responders: 3,
+        min_responders: 2,
+        members_counted: 3 + u16::from(is_complete),
+        member_count: 4,
+        is_complete,
+        may_include_expired: false,
+        identifiers: values.iter().map(create_entry).collect(),
+    };
+    node.answered_values
+        .extend(values.into_iter().filter(|_| is_complete));
+    Json(QueryResponse::Verdict(verdict)).into_response()
+}
+
+struct Fixture {
+    node: Arc<Mutex<Node>>,
+    client: Client,
+    job: ScreenJob,
+    directory: TempDir,
+}
+
+impl Fixture {
+    async fn start(input: &str, flags: &[(&'static str, u32)]) -> Self {
+        let node = Arc::new(Mutex::new(Node {
+            flags: flags.to_vec(),
+            ..Node::default()
+        }));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut config = ClientConfig::new(
+            [format!("http://{}", listener.local_addr().unwrap())],
+            "token",
+        );
+        // A hedge would repeat a query that the node has counted.
+        config.query_policy = nilhaven_client::RetryPolicy {
+            timeout: Duration::from_secs(60),
+            hedge_delay: Duration::from_secs(60),
+        };
+        let router = Router::new()
+            .route("/v1/verdicts", post(answer_query))
+            .with_state(node.clone());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let directory = tempfile::tempdir().unwrap();
+        let job = ScreenJob {
+            input_path: directory.path().join("input"),
+            output_path: directory.path().join("result.csv"),
+            comparison_paths: None,
+            destination: String::new(),
+            skip_invalid: false,
+            concurrency: 16,
+            stall_timeout: Duration::from_secs(60),
+        };
+        fs::write(&job.input_path, input).unwrap();
+        Self {
+            node,
+            client: Client::new(config).unwrap(),
+            job,
+            directory,
+        }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    async fn screen(&self) -> Result<ScreenSummary, ImportError> {
+        let reader = IdentifierReader::open(&self.job.input_path, ReadOptions::default())?;
+        screen_file(&self.client, reader, &self.job, |_| {}).await
+    }
+
+    /// Returns the lines of the file `name`, with `KEY` in place of each key.
+    fn read_lines(&self, name: &str) -> Vec<String> {
+        let text = fs::read_to_string(self.get_path(name)).unwrap();
+        let key_pattern = regex::Regex::new("k[0-9a-f]{24}").unwrap();
+        key_pattern
+            .replace_all(&text, "KEY")
+            .lines()
+            .map(str::to_owned)
+            .collect()
+    }
+}
+
+fn create_email_list(row_count: usize) -> String {
+    let rows = (0..row_count).map(|index| format!("user{index}@bank.example\n"));
+    "email\n".to_owned() + &String::from_iter(rows)
+}
+
+#[tokio::test]
+async fn every_row_gets_the_worst_verdict_of_its_identifiers() {
+    let input = "Verdict;Email;IP\n\
+        =1+1;ann@bank.example;8.8.8.8\n\
+        a, b;MULE@bank.example;9.9.9.9\n\
+        c;mule@bank.example;not an address\n\
+        d;ann@bank.example;1.2.3\n\
+        e;;\n";
+    let mut fixture = Fixture::start(input, &[("mule@bank.example", 1), ("9.9.9.9", 3)]).await;
+    let summary = fixture.screen().await.unwrap();
+    assert_eq!(
+        [
+            summary.clear,
+            summary.suspicious,
+            summary.known_fraud,
+            summary.invalid
+        ],
+        [1, 1, 1, 2]
+    );
+    let lines = fixture.read_lines("result.csv");
+    assert_eq!(
+        lines[..3],
+        [
+            "line,input_Verdict,Email,IP,verdict,flagged_by,score_sum,flagged_types,error,key",
+            "2,'=1+1,ann@bank.example,8.8.8.8,clear,0,0,,,KEY",
+            "3,\"a, b\",MULE@bank.example,9.9.9.9,known_fraud,3,6,email ip,,KEY",
+        ]
+    );
+    assert!(
+        lines[3].contains(",suspicious,1,2,email,") && lines[3].contains("ip: "),
+        "{lines:?}"
+    );
+    assert!(
+        lines[4].contains(",invalid,,,,") && lines[4].contains("ip: "),
+        "{lines:?}"
+    );
+    assert_eq!(
+        lines[5..],
+        ["6,e,,,invalid,,,,the row has no identifier,KEY"]
+    );
+    assert_eq!(fixture.node.lock().answered_values.len(), 4);
+    assert_eq!(fs::read_dir(&fixture.directory).unwrap().count(), 2);
+
+    fixture.job.skip_invalid = true;
+    let summary = fixture.screen().await.unwrap();
+    assert_eq!((summary.clear, summary.invalid), (2, 1));
+}
+
+#[tokio::test]
+async fn json_lines_and_a_file_without_rows_are_screened() {
+    let input = r#"{"identifiers": [{"type": "email", "value": "mule@bank.example"}]}"#;
+    let fixture = Fixture::start(input, &[("mule@bank.example", 2)]).await;
+    assert_eq!(fixture.screen().await.unwrap().known_fraud, 1);
+    fs::write(&fixture.job.input_path, "email\n").unwrap();
+    assert_eq!(fixture.screen().await.unwrap().rows, 0);
+    assert_eq!(fixture.read_lines("result.csv").len(), 1);
+}
+
+#[tokio::test]
+async fn refusals_and_incomplete_verdicts_are_repeated_and_the_order_is_not_the_files() {
+    let flags = [("user7@bank.example", 1), ("user150@bank.example", 1)];
+    let fixture = Fixture::start(&create_email_list(200), &flags).await;
+    fixture.node.lock().is_unreliable = true;
+    let summary = fixture.screen().await.unwrap();
+    assert_eq!((summary.clear, summary.suspicious), (198, 2));
+    let values = &fixture.node.lock().answered_values;
+    assert_eq!(values.len(), 200);
+    let parse_index = |value: &String| {
+        value
+            .trim_matches(|c: char| !c.is_numeric())
+            .parse::<u32>()
+            .unwrap()
+    };
+    assert!(!values.chunks(8).all(|query| query.is_sorted()));
+    assert!(
+        !values
+            .chunks(8)
+            .all(|query| query.is_sorted_by_key(parse_index))
+    );
+}
+
+#[tokio::test]
+async fn a_stopped_screening_resumes_unless_its_input_has_changed() {
+    const ROW_COUNT: usize = 9_000;
+    for has_changed in [false, true] {
+        let fixture =
+            Fixture::start(&create_email_list(ROW_COUNT), &[("user3@bank.example", 1)]).await;
+        fs::write(&fixture.job.output_path, "earlier").unwrap();
+        fixture.node.lock().forbidden_value = Some("user8999@bank.example".to_owned());
+        assert!(matches!(
+            fixture.screen().await,
+            Err(ImportError::Client(_))
+        ));
+        assert_eq!(fixture.read_lines("result.csv"), ["earlier"]);
+        // A killed process can leave a part of the next block.
+        let partial_path = fixture.get_path("result.csv.partial");
+        fs::write(
+            &partial_path,
+            fs::read_to_string(&partial_path).unwrap() + "8194,us",
+        )
+        .unwrap();
+
+        fixture.node.lock().forbidden_value = None;
+        let row_count = ROW_COUNT + usize::from(has_changed);
+        fs::write(&fixture.job.input_path, create_email_list(row_count)).unwrap();
+        let summary = fixture.screen().await.unwrap();
+        assert_eq!(summary.resumed_after_line, (!has_changed).then_some(8_193));
+        assert_eq!((summary.rows, summary.suspicious), (row_count as u64, 1));
+        let lines = fixture.read_lines("result.csv");
+        assert_eq!(lines.len(), row_count + 1);
+        for (index, line) in lines[1..].iter().enumerate() {
+            assert!(
+                line.starts_with(&format!("{},user{index}@", index + 2)),
+                "{line}"
+            );
+        }
+        let node = fixture.node.lock();
+        let first_row_count = node
+            .answered_values
+            .iter()
+            .filter(|value| value.starts_with("user0@"))
+            .count();
+        assert_eq!(first_row_count, 1 + usize::from(has_changed));
+    }
+}
+
+#[tokio::test]
+async fn changes_are_found_by_identifier_whatever_its_line_and_spelling() {
+    let flags = [
+        ("a@bank.example", 1),
+        ("b@bank.example", 1),
+        ("c@bank.example", 2),
+    ];
+    let input = "email\na@bank.example\nb@bank.example\nc@bank.example\nd@bank.example\n";
+    let mut fixture = Fixture::start(input, &flags).await;
+    fixture.screen().await.unwrap();
+
+    fixture.node.lock().flags = vec![
+        ("a@bank.example", 1),
+        ("c@bank.example", 3),
+        ("d@bank.example", 1),
+    ];
+    let input =
+        "email\nnew@bank.example\nd@bank.example\nc@bank.example\nb@bank.example\nA@BANK.example\n";
+    fs::write(&fixture.job.input_path, input).unwrap();
+    fixture.job.comparison_paths = Some((
+        fixture.get_path("result.csv"),
+        fixture.get_path("changes.csv"),
+    ));
+    assert_eq!(fixture.screen().await.unwrap().changed, Some(3));
+    assert_eq!(
+        fixture.read_lines("changes.csv"),
+        [
+            "line,email,verdict,flagged_by,score_sum,flagged_types,error,key,previous_verdict,previous_flagged_by",
+            "3,d@bank.example,suspicious,1,2,email,,KEY,,",
+            "4,c@bank.example,known_fraud,3,6,email,,KEY,known_fraud,2",
+            "5,b@bank.example,clear,0,0,,,KEY,suspicious,1",
+        ]
+    );
+    assert_eq!(fixture.screen().await.unwrap().changed, Some(0));
+
+    for name in ["changes.csv", "input"] {
+        fixture.job.comparison_paths =
+            Some((fixture.get_path(name), fixture.get_path("other.csv")));
+        assert!(matches!(
+            fixture.screen().await,
+            Err(ImportError::NotScreeningResult { .. })
+        ));
+    }
+}
+
+#[tokio::test]
+async fn an_output_never_replaces_the_input_or_the_earlier_result() {
+    let mut fixture = Fixture::start(&create_email_list(1), &[]).await;
+    let earlier_path = fixture.get_path("earlier.csv");
+    fixture.job.comparison_paths = Some((earlier_path.clone(), earlier_path));
+    assert!(matches!(
+        fixture.screen().await,
+        Err(ImportError::ScreenPathReused(_))
+    ));
+    fixture.job.comparison_paths = None;
+    fixture.job.output_path = fixture.get_path("./input");
+    assert!(matches!(
+        fixture.screen().await,
+        Err(ImportError::ScreenPathReused(_))
+    ));
+    assert_eq!(fixture.node.lock().request_count, 0);
+}
+
+#[tokio::test]
+async fn a_screening_without_progress_ends_with_its_cause() {
+    let mut fixture = Fixture::start(&create_email_list(1), &[]).await;
+    fixture.node.lock().lacks_member = true;
+    fixture.job.stall_timeout = Duration::ZERO;
+    let error = fixture.screen().await.unwrap_err().to_string();
+    assert!(
+        error.contains("a member is neither answering nor covered"),
+        "{error}"
+    );
+    assert!(!fixture.job.output_path.exists());
+}
