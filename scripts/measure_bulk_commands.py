@@ -55,6 +55,7 @@ def main() -> None:
     parser.add_argument("--members", nargs=2, default=["m00", "m01"])
     args = parser.parse_args()
     source, destination = (["--dir", args.dir, "--member", name] for name in args.members)
+    source_keys = f"{args.dir}/consortium/organizations/{args.members[0]}"
     with tempfile.TemporaryDirectory() as directory:
         history, backup = f"{directory}/history.csv", f"{directory}/backup"
         write_history(Path(history), args.rows)
@@ -64,7 +65,7 @@ def main() -> None:
             ("reimport", ["import", history, *source]),
             ("export", ["export", *source]),
             ("backup", ["backup", backup, *source]),
-            ("restore", ["restore", backup, *destination]),
+            ("restore", ["restore", backup, "--keys", source_keys, *destination]),
         ]:
             measure_command(label, [args.binary, *arguments], args.rows)
 

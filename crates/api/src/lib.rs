@@ -4,6 +4,7 @@
 //! ignored option. Response types accept them, so that old clients can read newer servers.
 
 mod admin;
+mod backup_key;
 mod coverage;
 mod dispute;
 mod erasure;
@@ -27,6 +28,7 @@ pub use admin::{
     ApprovalReceipt, Attestation, Cover, DecisionRecord, Injection, ManifestApproval,
     ManifestReceipt,
 };
+pub use backup_key::{BackupKey, BackupKeyRequest};
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};
 pub use dispute::{
     Decision, DecisionRequest, Dispute, DisputeCount, DisputePage, DisputeRequest, DisputeState,

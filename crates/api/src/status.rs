@@ -144,6 +144,9 @@ pub struct StoreState {
     /// The node's files hold no content that was erased before this log index.
     #[serde(default)]
     pub compacted_index: u64,
+    /// The ID of the storage key of the node's files. During a rotation it is the previous one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storage_key: Option<String>,
     /// Number of distinct identifiers in the index.
     pub identifier_count: u64,
     /// Whether the member's replicated scorer differs from this node's `[scorer]` table.

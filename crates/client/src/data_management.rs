@@ -1,9 +1,9 @@
 //! The calls for searching, erasure, rescoring and API tokens.
 
 use nilhaven_api::{
-    CompactionReceipt, CompactionRequest, CreatedToken, LossAcceptanceReceipt,
-    LossAcceptanceRequest, PurgeRequest, PurgeResponse, ReportPage, ReportReceipt,
-    ReportSearchRequest, RescoringReceipt, RescoringRequest, RetractionRestore,
+    BackupKey, BackupKeyRequest, CompactionReceipt, CompactionRequest, CreatedToken,
+    LossAcceptanceReceipt, LossAcceptanceRequest, PurgeRequest, PurgeResponse, ReportPage,
+    ReportReceipt, ReportSearchRequest, RescoringReceipt, RescoringRequest, RetractionRestore,
     RetractionRestoreReceipt, Scope, TimeConfirmationReceipt, TimeConfirmationRequest, TokenBackup,
     TokenInfo, TokenList, TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };
@@ -68,6 +68,13 @@ impl Client {
         restore: &RetractionRestore,
     ) -> Result<RetractionRestoreReceipt, ClientError> {
         self.execute(Request::new(Method::POST, "v1/retraction-restores").with_json(restore))
+            .await
+    }
+
+    /// Returns the key of the backup with `key_id`, or else a new one.
+    pub async fn fetch_backup_key(&self, key_id: Option<String>) -> Result<BackupKey, ClientError> {
+        let request = Request::new(Method::POST, "v1/backup-keys");
+        self.execute(request.with_json(&BackupKeyRequest { key_id }))
             .await
     }
 

@@ -150,7 +150,11 @@ pub trait Document: Serialize + DeserializeOwned {
 
     /// Reads the value from `path`.
     fn read_from(path: &Path) -> Result<Self, ConfigError> {
-        let contents = read_file(path)?;
+        Self::parse_document(&read_file(path)?, path)
+    }
+
+    /// Parses the `contents` of a file. Errors name `path`.
+    fn parse_document(contents: &[u8], path: &Path) -> Result<Self, ConfigError> {
         // A serde_json message can quote the offending value, which may be a key.
         let describe_error = |error: serde_json::Error| {
             let cause = match Self::ACCESS {
@@ -162,7 +166,7 @@ pub trait Document: Serialize + DeserializeOwned {
                 format!("not a valid {} file: {cause}", Self::KIND),
             )
         };
-        let header: Header = serde_json::from_slice(&contents).map_err(describe_error)?;
+        let header: Header = serde_json::from_slice(contents).map_err(describe_error)?;
         if header.format != DOCUMENT_FORMAT_VERSION {
             let reason = format!("format {} is not supported by this release", header.format);
             return Err(ConfigError::describe_malformed(path, reason));
@@ -172,7 +176,7 @@ pub trait Document: Serialize + DeserializeOwned {
             return Err(ConfigError::describe_malformed(path, reason));
         }
         let container: Container<Self> =
-            serde_json::from_slice(&contents).map_err(describe_error)?;
+            serde_json::from_slice(contents).map_err(describe_error)?;
         Ok(container.content)
     }
 
@@ -200,7 +204,8 @@ struct Container<T> {
     content: T,
 }
 
-fn encode_document<T: Document>(content: &T) -> Zeroizing<Vec<u8>> {
+/// Returns the contents of the file that holds `content`.
+pub fn encode_document<T: Document>(content: &T) -> Zeroizing<Vec<u8>> {
     let container = Container {
         format: DOCUMENT_FORMAT_VERSION,
         kind: T::KIND.to_owned(),

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use nilhaven_crypto::{
     FingerprintKey, envelope::EncryptionSecretKey, oprf::KeyShare, signing::SigningKey,
+    storage::StorageKeys,
 };
 use nilhaven_manifest::{Enrolment, Signed};
 use nilhaven_transport::certificates::{TlsIdentity, parse_certificate_chain, parse_private_key};
@@ -69,6 +70,9 @@ pub struct MemberKeyFiles {
     pub encryption_key: PathBuf,
     /// The member's request fingerprint key, which must be equal on all of its nodes.
     pub fingerprint_key: PathBuf,
+    /// A program and its arguments. It prints the storage keys and the fingerprint key, whose files are then not read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub command: Option<Vec<String>>,
 }
 
 /// The `[keys]` section of an aggregator node.
@@ -92,6 +96,7 @@ impl Default for MemberKeyFiles {
             node_certificate: NODE_CERTIFICATE_PATH.into(),
             encryption_key: ENCRYPTION_KEY_PATH.into(),
             fingerprint_key: "keys/fingerprint-key.json".into(),
+            command: None,
         }
     }
 }
@@ -115,6 +120,8 @@ pub struct MemberIdentity {
     pub encryption_key: EncryptionSecretKey,
     /// Keys request fingerprints.
     pub fingerprint_key: FingerprintKey,
+    /// Encrypts the data directory and backups.
+    pub storage_keys: StorageKeys,
 }
 
 /// The contents of [`AggregatorKeyFiles`].

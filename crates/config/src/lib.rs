@@ -14,6 +14,7 @@ mod manifest_directory;
 mod member;
 mod node;
 mod sections;
+mod storage_keys;
 pub mod unnamed_file;
 
 pub use aggregator::AggregatorConfig;
@@ -27,3 +28,4 @@ pub use member::{MemberConfig, StorePeer, StoreSection};
 pub use nilhaven_transport::certificates::TlsIdentity;
 pub use node::{CONFIG_FILE_NAME, MANIFEST_DIRECTORY_NAME, NodeConfig, OPENINGS_FILE_NAME};
 pub use sections::{ApiToken, HttpSection, InjectionSection, TlsFiles};
+pub use storage_keys::{FINGERPRINT_KEY_FILE, STORAGE_KEYS_FILE, read_storage_keys};

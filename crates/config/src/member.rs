@@ -19,6 +19,7 @@ use crate::{
         get_default_worker_threads, read_toml, write_toml,
     },
     sections::{CommonSettings, resolve_paths},
+    storage_keys::{fetch_storage_keys, read_storage_keys},
 };
 
 /// The configuration of a member node.
@@ -201,6 +202,10 @@ impl MemberConfig {
         config.runtime_dir = config.runtime_dir.map(|path| directory.join(path));
         resolve_paths(&directory, paths, &mut config.http, &mut config.injection);
         config.scorer.resolve_paths(&directory);
+        let program = config.keys.command.iter_mut().flatten().next();
+        if let Some(program) = program.filter(|program| program.contains('/')) {
+            *program = directory.join(&*program).display().to_string();
+        }
         config.validate()?;
         Ok(config)
     }
@@ -230,10 +235,15 @@ impl MemberConfig {
 
     /// Reads the key files.
     pub fn load_identity(&self) -> Result<MemberIdentity, ConfigError> {
+        let storage_keys = match &self.keys.command {
+            Some(command) => fetch_storage_keys(command)?,
+            None => read_storage_keys(&self.keys.fingerprint_key)?,
+        };
         Ok(MemberIdentity {
             tls: load_tls_identity(&self.keys.node_certificate, &self.keys.node_certificate)?,
             encryption_key: Document::read_from(&self.keys.encryption_key)?,
-            fingerprint_key: Document::read_from(&self.keys.fingerprint_key)?,
+            fingerprint_key: storage_keys.get_fingerprint_key().clone(),
+            storage_keys,
         })
     }
 

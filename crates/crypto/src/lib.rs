@@ -1,5 +1,5 @@
 //! The cryptography of Nilhaven: a threshold OPRF with distributed key generation, masks that
-//! open only as sums, token sealing, signatures and public-key encryption.
+//! open only as sums, token sealing, signatures, public-key encryption and encryption at rest.
 //!
 //! Nothing here performs I/O or reads a clock, and randomness is always a parameter. Keys are
 //! serialized as hexadecimal strings in human-readable formats and as raw bytes in others.
@@ -14,6 +14,7 @@ pub mod oprf;
 pub mod sealing;
 pub mod sharing;
 pub mod signing;
+pub mod storage;
 mod token_hash;
 
 use std::fmt;

@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, FieldError, IdentifierResult,
-    Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier, QueryExplanation, RefusalCause,
-    ReportOutcome, ReportState, StagedPosition, TokenBackup, TokenError, TokenFreshness, TokenInfo,
-    TokenName, TokenRestoreReceipt, TokenSecret, ValidReport,
+    Allowance, BackupKey, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, FieldError,
+    IdentifierResult, Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier,
+    QueryExplanation, RefusalCause, ReportOutcome, ReportState, StagedPosition, TokenBackup,
+    TokenError, TokenFreshness, TokenInfo, TokenName, TokenRestoreReceipt, TokenSecret,
+    ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use uuid::Uuid;
@@ -309,6 +310,11 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
         _name: TokenName,
     ) -> impl Future<Output = Result<Result<TokenInfo, TokenError>, ReportError>> + Send {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Returns the key of the backup with `key_id`, or else a new one.
+    fn get_backup_key(&self, _key_id: Option<&str>) -> Result<BackupKey, FieldError> {
+        Err(FieldError::new("key_id", UNSUPPORTED))
     }
 
     /// Returns the member's tokens with the hashes of their secrets.

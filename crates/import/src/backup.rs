@@ -2,12 +2,7 @@
 //!
 //! A backup has identifiers and no OPRF tokens, so it can be restored under any OPRF key.
 
-use std::{
-    fs::File,
-    io::{BufRead, BufReader, Read, Write},
-    path::Path,
-    pin::pin,
-};
+use std::{io::Write, path::Path, pin::pin};
 
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
@@ -18,48 +13,37 @@ use nilhaven_api::{
     validate_report_id,
 };
 use nilhaven_client::Client;
-use serde::{Deserialize, Serialize};
+use nilhaven_crypto::storage::StorageKeys;
+use serde::Serialize;
 
 use crate::{
     AtomicFile, ImportError, OutcomeCounts,
-    backup_levels::{BackupReport, restore_service_levels},
+    backup_encryption::{BodyWriter, generate_backup_key},
+    backup_file::{
+        BACKUP_VERSION, BackupFile, BackupReader, Entry, FORMAT_NAME, Header, Line,
+        create_damage_error,
+    },
+    backup_levels::restore_service_levels,
     backup_replacement::PreviousBackup,
-    backup_tokens::{MAX_TOKEN_LINE_BYTES, TokenLine},
+    backup_tokens::TokenLine,
     export::stream_pages,
     output::write_json_line,
     restore_budget::check_import_budget,
-    upload::{BATCH_IDENTIFIERS, Uploader, stream_batches},
+    upload::{Uploader, stream_batches},
 };
 
-/// Version of the backup format.
-pub const BACKUP_VERSION: u32 = 3;
-const FORMAT_NAME: &str = "nilhaven-backup";
-/// Exceeds the largest report: 64 identifiers of 512 bytes, each byte escaped.
-const MAX_LINE_BYTES: u64 = 256 * 1024;
 /// A device has up to three forms, besides a spelling that only release 0.4.0 accepted.
 const MAX_EXPORTED_IDENTIFIERS: usize = 4 * MAX_REPORT_IDENTIFIERS;
 const SUMMARY_CONFLICT_COUNT: usize = 10;
 const MAX_RESTORE_ATTEMPTS: usize = 3;
 
-#[derive(Serialize, Deserialize)]
-struct Header {
-    format: String,
-    version: u32,
-    created_at: Option<Timestamp>,
-    /// Whether a [`TokenLine`] follows. Version 2 always has one, and version 1 never.
-    #[serde(default)]
-    has_tokens: bool,
-}
-
-/// A line after the header.
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Entry {
-    Report(Box<BackupReport>),
-    /// The ID of a retracted report, whose content is not kept.
-    Retracted(String),
-    /// The last line: the hash of all preceding bytes, in hexadecimal.
-    Blake3(String),
+/// Whether a new backup is encrypted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupEncryption {
+    /// Under the member's current storage key.
+    StorageKey,
+    /// The file is JSON Lines with readable identifiers.
+    Plaintext,
 }
 
 /// The contents of a backup.
@@ -94,11 +78,12 @@ pub struct RestoreSummary {
 pub async fn create_backup(
     client: &Client,
     path: &Path,
+    encryption: BackupEncryption,
     on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
     let mut file = AtomicFile::create(path)?;
-    let previous = PreviousBackup::open(path)?;
-    let summary = write_entries(client, &mut file, previous, on_progress).await?;
+    let previous = PreviousBackup::open(client, path).await?;
+    let summary = write_entries(client, &mut file, encryption, previous, on_progress).await?;
     file.commit()?;
     Ok(summary)
 }
@@ -107,9 +92,10 @@ pub async fn create_backup(
 pub async fn write_backup(
     client: &Client,
     output: &mut impl Write,
+    encryption: BackupEncryption,
     on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
-    let summary = write_entries(client, output, None, on_progress).await?;
+    let summary = write_entries(client, output, encryption, None, on_progress).await?;
     output.flush().map_err(ImportError::Write)?;
     Ok(summary)
 }
@@ -117,11 +103,16 @@ pub async fn write_backup(
 async fn write_entries(
     client: &Client,
     output: &mut impl Write,
+    encryption: BackupEncryption,
     mut previous: Option<PreviousBackup>,
     mut on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
     let mut pages = pin!(stream_pages(client).await?);
     let token_line = Some(TokenLine::fetch(client).await?).filter(TokenLine::has_named_tokens);
+    let (key_id, key) = match encryption {
+        BackupEncryption::StorageKey => Some(generate_backup_key(client).await?).unzip(),
+        BackupEncryption::Plaintext => (None, None),
+    };
     let mut summary = BackupSummary::default();
     let mut hasher = blake3::Hasher::new();
     let mut lines = Vec::new();
@@ -130,8 +121,12 @@ async fn write_entries(
         version: BACKUP_VERSION,
         has_tokens: token_line.is_some(),
         created_at: Some(Timestamp::now()),
+        key_id,
     };
     write_json_line(&mut lines, &header)?;
+    hasher.update(&lines);
+    let mut body = BodyWriter::start(output, &lines, key.as_ref()).map_err(ImportError::Write)?;
+    lines.clear();
     if let Some(token_line) = token_line {
         write_json_line(&mut lines, &token_line)?;
     }
@@ -151,14 +146,14 @@ async fn write_entries(
             write_json_line(&mut lines, &entry)?;
         }
         hasher.update(&lines);
-        output.write_all(&lines).map_err(ImportError::Write)?;
+        body.write_lines(&lines, false)
+            .map_err(ImportError::Write)?;
         lines.clear();
         on_progress(summary.reports + summary.retractions);
     }
-    write_json_line(
-        output,
-        &Entry::Blake3(hasher.finalize().to_hex().to_string()),
-    )?;
+    let checksum = Entry::Blake3(hasher.finalize().to_hex().to_string());
+    write_json_line(&mut lines, &checksum)?;
+    body.write_lines(&lines, true).map_err(ImportError::Write)?;
     Ok(summary)
 }
 
@@ -166,20 +161,24 @@ async fn write_entries(
 /// to the member. Reports that the member already has or has retracted are unchanged, so an interrupted
 /// restore can be repeated. It starts over if the store may have been replaced meanwhile, and accepts
 /// only a loss that preceded the call. `on_progress` gets the completed and the total number of entries.
+///
+/// `keys` are those of the member that wrote the backup, if that is another one.
 pub async fn restore_backup(
     client: &Client,
     path: &Path,
+    keys: Option<&StorageKeys>,
     concurrency: usize,
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<RestoreSummary, ImportError> {
-    let entry_count = verify_backup(path)?;
     let uploader = Uploader::connect(client, true).await?;
     let mut store = uploader.identify_store().await?;
+    let file = &BackupFile::open(&uploader.client, path, keys).await?;
+    let entry_count = verify_backup(file)?;
     if let Some(remaining_count) = uploader.remaining_identifiers {
-        check_import_budget(path, remaining_count)?;
+        check_import_budget(file, remaining_count)?;
     }
     for _ in 0..MAX_RESTORE_ATTEMPTS {
-        let mut reader = BackupReader::open(path)?;
+        let mut reader = BackupReader::open(file)?;
         let token_line = reader.token_line.take();
         if let Some(token_line) = &token_line {
             token_line.restore_named_tokens(&uploader.client).await?;
@@ -273,28 +272,15 @@ async fn restore_entries(
     Ok(summary)
 }
 
-pub(crate) fn is_backup_header(line: &[u8]) -> bool {
-    parse_header(line).is_some()
-}
-
-fn parse_header(line: &[u8]) -> Option<Header> {
-    serde_json::from_slice::<Header>(line)
-        .ok()
-        .filter(|header| header.format == FORMAT_NAME)
-}
-
 /// Returns the number of entries.
-fn verify_backup(path: &Path) -> Result<u64, ImportError> {
-    let mut reader = BackupReader::open(path)?;
+fn verify_backup(file: &BackupFile) -> Result<u64, ImportError> {
+    let mut reader = BackupReader::open(file)?;
     let mut entry_count = 0;
     while let Some(lines) = reader.read_batch()? {
         entry_count += lines.len() as u64;
     }
     Ok(entry_count)
 }
-
-/// A line's number and bytes.
-type Line = (u64, Vec<u8>);
 
 /// Returns the outcome of each report, and the number of retractions.
 async fn restore_batch(
@@ -362,100 +348,6 @@ fn validate_report(report: &ReportRequest) -> Result<ValidReport, FieldError> {
     }
     check_identifier_count(identifiers.len(), MAX_REPORT_IDENTIFIERS)?;
     report.validate_with(identifiers)
-}
-
-fn create_damage_error(line: u64, cause: &str) -> ImportError {
-    ImportError::DamagedBackup {
-        line,
-        cause: cause.to_owned(),
-    }
-}
-
-/// Reads the lines between the header and the checksum, and verifies both.
-pub(crate) struct BackupReader {
-    input: BufReader<File>,
-    hasher: blake3::Hasher,
-    line: u64,
-    is_finished: bool,
-    token_line: Option<TokenLine>,
-}
-
-impl BackupReader {
-    pub fn open(path: &Path) -> Result<Self, ImportError> {
-        if !path
-            .metadata()
-            .map_err(ImportError::for_file(path))?
-            .is_file()
-        {
-            return Err(ImportError::NotRegularFile(path.to_owned()));
-        }
-        let input = BufReader::new(File::open(path).map_err(ImportError::for_file(path))?);
-        let mut reader = Self {
-            input,
-            hasher: blake3::Hasher::new(),
-            line: 0,
-            is_finished: false,
-            token_line: None,
-        };
-        let bytes = reader.read_line(MAX_LINE_BYTES)?;
-        reader.hasher.update(&bytes);
-        let header = parse_header(&bytes).ok_or(ImportError::NotBackup)?;
-        if !(1..=BACKUP_VERSION).contains(&header.version) {
-            return Err(ImportError::UnsupportedBackupVersion(header.version));
-        }
-        if header.has_tokens || header.version == 2 {
-            let bytes = reader.read_line(MAX_TOKEN_LINE_BYTES)?;
-            reader.hasher.update(&bytes);
-            let token_line = serde_json::from_slice(&bytes)
-                .map_err(|_| create_damage_error(reader.line, "expected the API tokens"))?;
-            reader.token_line = Some(token_line);
-        }
-        Ok(reader)
-    }
-
-    fn read_line(&mut self, max_bytes: u64) -> Result<Vec<u8>, ImportError> {
-        let mut bytes = Vec::new();
-        let mut limited = self.input.by_ref().take(max_bytes);
-        limited
-            .read_until(b'\n', &mut bytes)
-            .map_err(ImportError::Read)?;
-        self.line += 1;
-        Ok(bytes)
-    }
-
-    /// Returns the next line that is a valid entry, without verifying the checksum.
-    pub fn read_unverified_entry(&mut self) -> Result<Option<Entry>, ImportError> {
-        loop {
-            let bytes = self.read_line(MAX_LINE_BYTES)?;
-            match serde_json::from_slice(&bytes) {
-                Ok(entry) => return Ok(Some(entry)),
-                Err(_) if bytes.is_empty() => return Ok(None),
-                Err(_) => {}
-            }
-        }
-    }
-
-    pub fn read_batch(&mut self) -> Result<Option<Vec<Line>>, ImportError> {
-        let mut lines = Vec::new();
-        while !self.is_finished && lines.len() < BATCH_IDENTIFIERS {
-            let bytes = self.read_line(MAX_LINE_BYTES)?;
-            self.is_finished = self.input.fill_buf().map_err(ImportError::Read)?.is_empty();
-            if !self.is_finished {
-                self.hasher.update(&bytes);
-                lines.push((self.line, bytes));
-                continue;
-            }
-            let cause = match serde_json::from_slice(&bytes) {
-                Ok(Entry::Blake3(hash)) if hash == self.hasher.finalize().to_hex().as_str() => {
-                    break;
-                }
-                Ok(Entry::Blake3(_)) => "the checksum does not match the preceding lines",
-                _ => "the last line is not the checksum, so the file is incomplete",
-            };
-            return Err(create_damage_error(self.line, cause));
-        }
-        Ok((!lines.is_empty()).then_some(lines))
-    }
 }
 
 #[cfg(test)]

@@ -8,10 +8,11 @@ use std::{
 };
 
 use nilhaven_api::{ReportPage, ReportState};
+use nilhaven_client::Client;
 
 use crate::{
     ImportError,
-    backup::{BackupReader, Entry},
+    backup_file::{BackupFile, BackupReader, Entry},
 };
 
 /// The IDs of a backup's reports, or those of its retractions. Each kind is in ascending order.
@@ -22,9 +23,9 @@ struct IdCursor {
 }
 
 impl IdCursor {
-    fn open(path: &Path, is_retracted: bool) -> Result<Self, ImportError> {
+    fn open(file: &BackupFile, is_retracted: bool) -> Result<Self, ImportError> {
         let mut cursor = Self {
-            reader: BackupReader::open(path)?,
+            reader: BackupReader::open(file)?,
             is_retracted,
             next_id: None,
         };
@@ -56,11 +57,19 @@ pub(crate) struct PreviousBackup {
 impl PreviousBackup {
     /// Returns `None` if `path` has nothing to lose. Fails if it is any other file than a backup of
     /// a known version, such as the source of an import.
-    pub fn open(path: &Path) -> Result<Option<Self>, ImportError> {
+    pub async fn open(client: &Client, path: &Path) -> Result<Option<Self>, ImportError> {
         if !path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
             return Ok(None);
         }
-        let reports = match IdCursor::open(path, false) {
+        let open_cursors = |file| Ok([IdCursor::open(&file, false)?, IdCursor::open(&file, true)?]);
+        let cursors = match BackupFile::open(client, path, None)
+            .await
+            .and_then(open_cursors)
+        {
+            Err(ImportError::BackupKeyMissing(storage_key)) => {
+                let path = path.to_owned();
+                return Err(ImportError::DestinationKeyMissing { path, storage_key });
+            }
             Err(ImportError::NotBackup) => {
                 return Err(ImportError::DestinationNotBackup(path.to_owned()));
             }
@@ -69,7 +78,7 @@ impl PreviousBackup {
         };
         Ok(Some(Self {
             path: path.to_owned(),
-            cursors: [reports, IdCursor::open(path, true)?],
+            cursors,
         }))
     }
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use nilhaven_client::ClientError;
+use nilhaven_crypto::storage::StorageKeyId;
 
 /// A failure of a whole import, export, backup or restore.
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +85,20 @@ pub enum ImportError {
         path.display()
     )]
     BackupHasMissingReport { path: PathBuf, report_id: String },
+    #[error(
+        "the backup is encrypted under storage key {0}, which is missing; give this member's nodes its current keys with `nilhaven config renew`, or pass --keys with the organization directory of the member that wrote the backup"
+    )]
+    BackupKeyMissing(StorageKeyId),
+    #[error(
+        "{} is not replaced, because the node lacks its storage key {storage_key}; move it away if another member wrote it",
+        path.display()
+    )]
+    DestinationKeyMissing {
+        path: PathBuf,
+        storage_key: StorageKeyId,
+    },
+    #[error("the node returned a malformed backup key")]
+    MalformedBackupKey,
     #[error("the backup is damaged at line {line}: {cause}")]
     DamagedBackup { line: u64, cause: String },
     #[error("the node is not a member node with an import quota (import_per_s in the manifest)")]

@@ -5,6 +5,8 @@
 //! `docs/import.md` describes the file formats.
 
 mod backup;
+mod backup_encryption;
+mod backup_file;
 mod backup_levels;
 mod backup_replacement;
 mod backup_tokens;
@@ -24,8 +26,9 @@ mod store_identity;
 mod upload;
 
 pub use backup::{
-    BACKUP_VERSION, BackupSummary, RestoreSummary, create_backup, restore_backup, write_backup,
+    BackupEncryption, BackupSummary, RestoreSummary, create_backup, restore_backup, write_backup,
 };
+pub use backup_file::BACKUP_VERSION;
 pub use error::ImportError;
 pub use export::export_reports;
 pub use import::{ImportJob, ImportSummary, import_file};

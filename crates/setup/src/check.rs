@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use nilhaven_config::{
     AggregatorConfig, CertificateValidity, ConfigError, ManifestDirectory, MemberConfig,
-    NodeConfig, TlsIdentity, find_staged_share, get_staged_share_path,
+    NodeConfig, STORAGE_KEYS_FILE, TlsIdentity, find_staged_share, get_staged_share_path,
 };
 use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
@@ -60,7 +60,10 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
 fn check_member(config: &MemberConfig) -> Result<CheckReport, SetupError> {
     let identity = config.load_identity()?;
     check_private_mode(&config.keys.encryption_key)?;
-    check_private_mode(&config.keys.fingerprint_key)?;
+    let storage_keys_path = (config.keys.fingerprint_key).with_file_name(STORAGE_KEYS_FILE);
+    let key_paths = [&config.keys.fingerprint_key, &storage_keys_path];
+    let key_paths = Vec::from_iter(key_paths.into_iter().filter(|path| path.exists()));
+    (key_paths.iter()).try_for_each(|path| check_private_mode(path))?;
     if let ScorerConfig::Grpc(service) = &config.scorer
         && let Some(path) = &service.client_private_key
     {
@@ -76,6 +79,12 @@ fn check_member(config: &MemberConfig) -> Result<CheckReport, SetupError> {
         identity.tls,
         latest,
     )?;
+    for path in key_paths.iter().filter(|_| config.keys.command.is_some()) {
+        report.warnings.push(format!(
+            "{} is not needed with keys.command, and helps to decrypt the data directory; delete it",
+            path.display()
+        ));
+    }
     let node_count = config.store.peers.len();
     if node_count < MIN_DURABLE_NODE_COUNT {
         report.warnings.push(format!(

@@ -6,10 +6,12 @@ use std::{
 };
 
 use nilhaven_config::{
-    ApiToken, ConfigError, MANIFEST_DIRECTORY_NAME, ManifestDirectory, activate_staged_share,
+    ApiToken, FINGERPRINT_KEY_FILE, MANIFEST_DIRECTORY_NAME, ManifestDirectory, STORAGE_KEYS_FILE,
+    activate_staged_share,
     files::{Access, Document, create_private_directory},
-    get_staged_share_path,
+    get_staged_share_path, read_storage_keys,
 };
+use nilhaven_crypto::storage::StorageKeys;
 use nilhaven_crypto::{FingerprintKey, oprf::KeyShare};
 use nilhaven_manifest::{
     AggregatorEntry, Blob, Declaration, Enrolment, MAX_CA_CERTIFICATES, Manifest, MemberId, Role,
@@ -23,7 +25,6 @@ use crate::{Exchange, Prerequisite, SetupError};
 const ENROLMENT_FILE: &str = "enrolment.json";
 const SIGNING_KEY_FILE: &str = "signing-key.json";
 const ENCRYPTION_KEY_FILE: &str = "encryption-key.json";
-const FINGERPRINT_KEY_FILE: &str = "fingerprint-key.json";
 const API_TOKEN_FILE: &str = "api-token.json";
 const KEY_SHARE_FILE: &str = "key-share.json";
 
@@ -325,8 +326,20 @@ impl Organization {
         Ok(index)
     }
 
-    pub(crate) fn read_fingerprint_key(&self) -> Result<FingerprintKey, ConfigError> {
-        Document::read_from(&self.directory.join(FINGERPRINT_KEY_FILE))
+    /// Reads this member's storage keys, which include its fingerprint key.
+    pub fn read_storage_keys(&self) -> Result<StorageKeys, SetupError> {
+        self.require_role(Role::Member)?;
+        Ok(read_storage_keys(
+            &self.directory.join(FINGERPRINT_KEY_FILE),
+        )?)
+    }
+
+    /// Adds a storage key, and returns all of them. Nodes get it from [`Self::renew_node`].
+    pub fn rotate_storage_key(&self) -> Result<StorageKeys, SetupError> {
+        let mut keys = self.read_storage_keys()?;
+        keys.rotate_key(&mut rand::rng());
+        keys.write_to(&self.directory.join(STORAGE_KEYS_FILE))?;
+        Ok(keys)
     }
 
     /// Reads the newest of this organization's CAs that `manifest` lists.

@@ -8,11 +8,11 @@ use std::{
 use nilhaven_config::{
     AggregatorConfig, AggregatorKeyFiles, Approvals, CONFIG_FILE_NAME, ConfigError, HttpSection,
     MANIFEST_DIRECTORY_NAME, ManifestDirectory, MemberConfig, MemberKeyFiles, NodeConfig,
-    StoreSection, TlsFiles, activate_staged_share,
+    STORAGE_KEYS_FILE, StoreSection, TlsFiles, activate_staged_share,
     files::{Access, Document, create_private_directory, replace_file},
     get_staged_share_path,
 };
-use nilhaven_crypto::oprf::KeyShare;
+use nilhaven_crypto::{oprf::KeyShare, storage::StorageKeys};
 use nilhaven_manifest::{Manifest, NodeId, Role};
 use nilhaven_transport::certificates::issue_node_certificate;
 
@@ -60,6 +60,12 @@ impl NodeOptions {
                 )
             })
     }
+}
+
+/// Returns whether the node gets its storage keys from a command, so that they stay off its disk.
+fn has_key_command(node_directory: &Path) -> bool {
+    let config = NodeConfig::load(&node_directory.join(CONFIG_FILE_NAME));
+    matches!(config, Ok(NodeConfig::Member(config)) if config.keys.command.is_some())
 }
 
 impl Organization {
@@ -190,6 +196,24 @@ impl Organization {
         Ok(node)
     }
 
+    /// Writes the fingerprint key to `path`, and any rotated keys beside it. It drops no key of the node.
+    fn write_storage_keys(&self, path: &Path) -> Result<(), SetupError> {
+        let (keys, keys_path) = (
+            self.read_storage_keys()?,
+            path.with_file_name(STORAGE_KEYS_FILE),
+        );
+        if StorageKeys::read_from(&keys_path).is_ok_and(|installed| !keys.includes(&installed)) {
+            let reason =
+                "it has a storage key that the organization directory lacks; copy it there first";
+            return Err(ConfigError::describe_malformed(&keys_path, reason).into());
+        }
+        keys.get_fingerprint_key().write_to(path)?;
+        if keys != StorageKeys::new(keys.get_fingerprint_key().clone()) {
+            keys.write_to(&keys_path)?;
+        }
+        Ok(())
+    }
+
     /// Writes the key files of node `number` to their default paths in `node_directory`, with a
     /// new certificate from the newest CA that `manifest` lists. A node reads them when it starts.
     ///
@@ -206,9 +230,9 @@ impl Organization {
         let certificate_path = node_directory.join(paths.node_certificate);
         create_private_directory(certificate_path.parent().unwrap_or(node_directory))?;
         match node {
+            NodeId::Member { .. } if has_key_command(node_directory) => {}
             NodeId::Member { .. } => {
-                self.read_fingerprint_key()?
-                    .write_to(&node_directory.join(paths.fingerprint_key))?;
+                self.write_storage_keys(&node_directory.join(paths.fingerprint_key))?;
             }
             NodeId::Aggregator { aggregator, .. } => {
                 activate_staged_share(&self.get_key_share_path(), &manifest.oprf.public_keys)?;

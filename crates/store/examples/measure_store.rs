@@ -26,7 +26,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use harness::{
-    Group, create_report, create_reports, create_token, look_up, save_with_retries, wait_until,
+    Group, create_report, create_reports, create_storage_keys, create_token, look_up,
+    save_with_retries, wait_until,
 };
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
 use nilhaven_store::{BUCKET_COUNT, Filler, SaveOutcome, Store, StoredReport, build_initial_state};
@@ -357,6 +358,7 @@ async fn measure_recovery(identifier_count: u64) {
     let started_at = Instant::now();
     build_initial_state(
         &[0, 1, 2].map(|node| group.get_data_directory(node)),
+        &create_storage_keys(),
         reports,
         None,
     )
@@ -423,6 +425,7 @@ async fn measure_levels(token_count: u64) {
     };
     build_initial_state(
         &[group.get_data_directory(0)],
+        &create_storage_keys(),
         create_reports(0..REPORT_COUNT),
         Some(filler),
     )
@@ -494,6 +497,7 @@ fn measure_build(identifier_count: u64) {
                 let directories = [0, 1, 2].map(|node| group.get_data_directory(node));
                 build_initial_state(
                     &directories,
+                    &create_storage_keys(),
                     create_history(identifier_count / MEMBER_COUNT),
                     None,
                 )

@@ -1,4 +1,4 @@
-//! Removes erased content from a node's files.
+//! Rewrites a node's files, without erased content or under a new storage key.
 //!
 //! A `Compact` entry in the log requests it, so a node that is down or rebuilt compacts when it
 //! returns. The leader writes that entry by itself `compaction_delay_ms` after an erasure.
@@ -46,6 +46,20 @@ pub(crate) async fn request_due_compaction(
 
 pub(crate) async fn run_compactions(node: &Node, replica: &Replica) {
     let failures = metrics::counter!("nilhaven_store_compaction_failures_total");
+    let current_key = node.directory.keys.get_current_id();
+    while replica.storage.find_storage_key(current_key) != current_key {
+        match replica.storage.reencrypt_databases().await {
+            Ok(()) => tracing::info!(%current_key, "the store's files use the current storage key"),
+            Err(error) if Failure::from_error(&error) == Failure::Corrupt => {
+                return replica.storage.disk.record_failure(&error);
+            }
+            Err(error) => {
+                failures.increment(1);
+                tracing::error!(%error, "cannot encrypt the store's files under the current storage key; will retry");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
     loop {
         let machine = &replica.storage.machine;
         machine

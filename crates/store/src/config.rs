@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use nilhaven_crypto::storage::StorageKeys;
 use nilhaven_manifest::NodeId;
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_transport::{CertificateDer, Faults, PrivateKeyDer, Trust};
@@ -20,6 +21,8 @@ pub struct StoreConfig {
     pub secondary_protocol: Option<&'static str>,
     /// Directory that the store owns. It is created if it is missing.
     pub data_directory: PathBuf,
+    /// The keys of the data directory. All nodes of the member need the same fingerprint key.
+    pub storage_keys: StorageKeys,
     /// Memory-backed directory for the attestation marker. Without one, only an operator attests a restart.
     pub runtime_directory: Option<PathBuf>,
     /// This node's TLS certificate chain, leaf first.

@@ -15,8 +15,8 @@ pub fn check_frame(bytes: &[u8]) {
 
 /// Asserts that `bytes` is refused as a report record, or decodes to one that round-trips.
 pub fn check_record(bytes: &[u8]) {
-    if let Ok(record) = decode::<Record>(bytes) {
-        let decoded = decode::<Record>(&encode(&record)).expect("an encoded record decodes");
+    if let Ok(record) = Record::decode(bytes, "case") {
+        let decoded = Record::decode(&record.encode(), "case").expect("an encoded record decodes");
         assert_eq!(decoded.report, record.report);
     }
 }

@@ -234,6 +234,9 @@ impl Node {
                 .map_or(0, |vote| rules::get_generation(vote.leader_id.term)),
             applied_index: current.progress.applied.map(|log_id| log_id.index),
             compacted_index: current.state.get_compacted_index(),
+            storage_key: Some(
+                (replica.storage).find_storage_key(self.directory.keys.get_current_id()),
+            ),
             is_scorer_overridden: current
                 .progress
                 .scorer

@@ -11,6 +11,7 @@ use nilhaven_crypto::Token;
 use nilhaven_index::Features;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::encoding::ReportWithoutId;
 use crate::error::StoreError;
 
 /// Most identifiers in one report.

@@ -42,10 +42,11 @@ impl Store {
             Err(HistoryError::Behind) => {}
             result => return Ok(result.map(|()| false)?),
         }
+        let search_key = self.inner.node.directory.keys.derive_search_key();
         let operations = levels.into_iter().map(|(report_id, identifier, level)| {
             Operation::RestoreServiceLevel {
                 report_id,
-                hash: hash_identifier(&identifier),
+                hash: hash_identifier(&search_key, &identifier),
                 level,
             }
         });

@@ -1,5 +1,6 @@
 //! The state of a store node, as shown to operators.
 
+use nilhaven_crypto::storage::StorageKeyId;
 use serde::{Deserialize, Serialize};
 
 /// A node's part in its group.
@@ -36,6 +37,8 @@ pub struct StoreStatus {
     pub applied_index: Option<u64>,
     /// The node's files hold no content that was erased before this log index.
     pub compacted_index: u64,
+    /// The storage key of the node's files. During a rotation it is the previous one.
+    pub storage_key: Option<StorageKeyId>,
     /// Time since the node last confirmed that it was up to date.
     pub lease_age_ms: Option<u64>,
     /// Whether the replicated scorer differs from this node's `[scorer]` table.

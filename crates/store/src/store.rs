@@ -100,6 +100,7 @@ impl Store {
         }
         let directory = DataDirectory::open_with_marker(
             &config.data_directory,
+            Arc::new(config.storage_keys.clone()),
             config.runtime_directory.as_deref(),
         )
         .map_err(|source| StoreError::DataDirectory {

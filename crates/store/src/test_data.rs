@@ -3,13 +3,28 @@
 use std::sync::Arc;
 
 use nilhaven_api::{Category, ValidReport};
-use nilhaven_crypto::Token;
-use nilhaven_identifier::{IdentifierType, normalize};
+use nilhaven_crypto::storage::StorageKeys;
+use nilhaven_crypto::{FingerprintKey, Token};
+use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
 use openraft::EntryPayload;
 use proptest::prelude::*;
 
 use crate::raft_types::{Command, Entry, Operation, RaftId, create_log_id};
 use crate::report::StoredReport;
+
+pub(crate) fn create_keys() -> Arc<StorageKeys> {
+    Arc::new(StorageKeys::new(FingerprintKey::from_bytes([1; 32])))
+}
+
+/// Under these keys, the databases of a unit test store their values in plaintext.
+pub(crate) fn create_plaintext_keys() -> Arc<StorageKeys> {
+    Arc::new(StorageKeys::new(FingerprintKey::from_bytes([0; 32])))
+}
+
+/// Returns the search hash under [`create_keys`].
+pub(crate) fn hash_identifier(identifier: &NormalizedIdentifier) -> u64 {
+    crate::storage::search::hash_identifier(&create_keys().derive_search_key(), identifier)
+}
 
 pub(crate) fn create_report(report_id: &str, token_numbers: &[u8]) -> StoredReport {
     let create_identifier =

@@ -130,18 +130,19 @@ pub fn load_history(
         .iter()
         .map(|member| list_directories(&member.nodes))
         .collect();
-    build_stores(&parameters, &cluster.get_combined_key()?, &directories)
+    build_stores(&parameters, cluster, &directories)
 }
 
 /// Builds each member's store in each of its `directories`. Tokenizes only what those members hold.
 pub(crate) fn build_stores(
     parameters: &HistoryParameters,
-    key: &CombinedKey,
+    cluster: &PreparedCluster,
     directories: &[Vec<PathBuf>],
 ) -> Result<(), BenchError> {
     if directories.iter().all(Vec::is_empty) {
         return Ok(());
     }
+    let key = &cluster.get_combined_key()?;
     let history = History::new(
         parameters.seed,
         directories.len() as u16,
@@ -166,6 +167,7 @@ pub(crate) fn build_stores(
             };
             Ok(build_initial_state(
                 paths,
+                &cluster.read_storage_keys(member)?,
                 collect_reports(&chunks, member, parameters.reference_unix_day),
                 Some(filler),
             )?)

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use nilhaven_config::CONFIG_FILE_NAME;
 use nilhaven_crypto::oprf::CombinedKey;
+use nilhaven_crypto::storage::StorageKeys;
 use nilhaven_manifest::{MemberId, NodeId, SignedManifest};
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_setup::local::LocalConsortium;
@@ -134,6 +135,15 @@ impl PreparedCluster {
             &self.manifest.manifest().oprf.public_keys,
             &shares,
         )?)
+    }
+
+    /// Reads the keys of one member's data directories.
+    pub fn read_storage_keys(&self, member_index: usize) -> Result<StorageKeys, ClusterError> {
+        let name = &self.file.members[member_index].id;
+        Ok(self
+            .consortium
+            .open_organization(name)?
+            .read_storage_keys()?)
     }
 
     /// Returns the data directories of one member's nodes, by node number.

@@ -14,8 +14,8 @@ use super::normalizations::normalize_request;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
-    Request, Router, erasure, explanations, history, manifest_approval, parse_parameters,
-    reject_method, rescoring, tokens,
+    Request, Router, backup_keys, erasure, explanations, history, manifest_approval,
+    parse_parameters, reject_method, rescoring, tokens,
 };
 use crate::background::join_handler;
 use crate::request_metrics::RequestMetrics;
@@ -201,6 +201,13 @@ impl<B: MemberBackend> MemberRouter<B> {
             (_, "/v1/service-level-restores" | "/v1/retraction-restores", _) => {
                 Ok(reject_method("POST"))
             }
+            (&Method::POST, "/v1/backup-keys", _) => {
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Report))
+                    .await?;
+                backup_keys::get_backup_key(&*self.backend, caller, body).await
+            }
+            (_, "/v1/backup-keys", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/loss-acceptances", _) => {
                 let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Admin))

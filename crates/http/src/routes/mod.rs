@@ -4,6 +4,7 @@ mod aggregator;
 mod amendments;
 mod assets;
 mod authorization;
+mod backup_keys;
 mod disputes;
 mod erasure;
 mod explanations;

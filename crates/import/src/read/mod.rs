@@ -57,7 +57,7 @@ use self::{
     json_rows::JsonRows, neighbors::NeighborSurvey, split_reports::SplitReports,
     survey::SharedSurvey,
 };
-use crate::{ImportError, backup::is_backup_header, rejections::REJECTION_COLUMNS};
+use crate::{ImportError, backup_file::is_backup_header, rejections::REJECTION_COLUMNS};
 
 /// Longest row, and the length of the prefix in which a CSV header is searched.
 const MAX_ROW_BYTES: usize = 256 * 1024;

@@ -18,7 +18,9 @@ pub async fn restore_service_levels(
 async fn the_version_3_backup_restores_levels_and_revisions() {
     let (client, member) = start_member().await;
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/backup-v3.jsonl");
-    restore_backup(&client, &path, 2, |_, _| {}).await.unwrap();
+    restore_backup(&client, &path, None, 2, |_, _| {})
+        .await
+        .unwrap();
     let member = member.lock();
     let report = member.reports["case-1"].as_ref().unwrap();
     assert_eq!((report.level, report.revision), (Some(3), 7));

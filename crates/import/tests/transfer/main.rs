@@ -1,5 +1,6 @@
 //! Import, backup and restore against an in-memory member.
 
+mod backup_encryption;
 mod backup_levels;
 mod former_readings;
 mod remapped_columns;
@@ -45,6 +46,8 @@ struct Member {
     /// Whether reading a report is forbidden, as with a `submit` token.
     forbids_reads: bool,
     is_behind: bool,
+    /// The bytes of the fingerprint key.
+    key_byte: u8,
     service_levels: Vec<nilhaven_api::ServiceLevel>,
 }
 
@@ -238,6 +241,7 @@ async fn start_member() -> (Client, SharedMember) {
     };
     let router = Router::new()
         .route("/v1/status", get(get_status))
+        .route("/v1/backup-keys", post(backup_encryption::get_backup_key))
         .route("/v1/loss-acceptances", post(accept_loss))
         .route("/v1/report-state", get(get_report_state))
         .route("/v1/reports", get(list_reports))
@@ -517,7 +521,9 @@ async fn the_input_is_never_overwritten() {
 async fn the_version_1_backup_restores() {
     let (client, member) = start_member().await;
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/backup-v1.jsonl");
-    let summary = restore_backup(&client, &path, 2, |_, _| {}).await.unwrap();
+    let summary = restore_backup(&client, &path, None, 2, |_, _| {})
+        .await
+        .unwrap();
     assert_eq!((summary.reports.created, summary.retractions), (4, 2));
     let member = member.lock();
     assert_eq!(member.reports["case-1003"], None);
@@ -535,7 +541,9 @@ async fn the_version_1_backup_restores() {
 async fn the_version_2_backup_restores_named_tokens_first_and_config_last() {
     let (client, member) = start_member().await;
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/backup-v2.jsonl");
-    restore_backup(&client, &path, 2, |_, _| {}).await.unwrap();
+    restore_backup(&client, &path, None, 2, |_, _| {})
+        .await
+        .unwrap();
     let member = member.lock();
     let requests = member.token_restores.iter();
     let requests: Vec<_> = requests
@@ -553,7 +561,7 @@ async fn a_restore_that_advises_an_acceptance_has_revoked_config() {
         ..Member::default()
     };
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/backup-v2.jsonl");
-    let result = restore_backup(&client, &path, 2, |_, _| {}).await;
+    let result = restore_backup(&client, &path, None, 2, |_, _| {}).await;
     assert!(matches!(result, Err(ImportError::LossNotAccepted { .. })));
     let (names, _) = member.lock().token_restores.pop().unwrap();
     assert_eq!(names, ["config", "operator"]);
@@ -592,7 +600,7 @@ async fn a_damaged_backup_restores_nothing() {
         ),
     ] {
         fs::write(&path, content).unwrap();
-        let error = restore_backup(&client, &path, 2, |_, _| {})
+        let error = restore_backup(&client, &path, None, 2, |_, _| {})
             .await
             .unwrap_err()
             .to_string();
@@ -607,7 +615,7 @@ async fn a_failed_backup_keeps_the_previous_file() {
     member.lock().is_behind = true;
     let path = directory.path().join("backup");
     fs::write(&path, BACKUP).unwrap();
-    let result = create_backup(&client, &path, |_| {}).await;
+    let result = create_backup(&client, &path, BackupEncryption::StorageKey, |_| {}).await;
     assert!(matches!(result, Err(ImportError::Client(_))), "{result:?}");
     assert_eq!(fs::read_to_string(&path).unwrap(), BACKUP);
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
@@ -638,7 +646,9 @@ async fn create_backup_file(directory: &TempDir, client: &Client) -> std::path::
     run_job(client, &create_job(directory)).await.unwrap();
     client.retract_report("r5").await.unwrap();
     let path = directory.path().join("reports.backup");
-    create_backup(client, &path, |_| {}).await.unwrap();
+    create_backup(client, &path, BackupEncryption::StorageKey, |_| {})
+        .await
+        .unwrap();
     path
 }
 
@@ -655,7 +665,7 @@ async fn a_restore_starts_over_in_a_replaced_store_and_accepts_no_later_loss() {
             replacing_id: Some("r999".to_owned()),
             ..Member::default()
         };
-        let result = restore_backup(&client, &path, 1, |_, _| {}).await;
+        let result = restore_backup(&client, &path, None, 1, |_, _| {}).await;
         let member = member.lock();
         if is_replacement_behind && !was_behind {
             assert!(matches!(result, Err(ImportError::StoreReplaced)) && member.is_behind);
@@ -671,7 +681,9 @@ async fn a_backup_is_not_replaced_by_one_that_lacks_a_report_or_a_retraction() {
     let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
     let path = create_backup_file(&directory, &client).await;
     client.retract_report("r6").await.unwrap();
-    create_backup(&client, &path, |_| {}).await.unwrap();
+    create_backup(&client, &path, BackupEncryption::StorageKey, |_| {})
+        .await
+        .unwrap();
     let (contents, reports) = (fs::read(&path).unwrap(), member.lock().reports.clone());
     let live_report = reports["r7"].clone();
     for (changed_id, record) in [
@@ -690,7 +702,7 @@ async fn a_backup_is_not_replaced_by_one_that_lacks_a_report_or_a_retraction() {
             (changed_id.to_owned(), record.map(rename))
         }));
         member.lock().reports = changed;
-        match create_backup(&client, &path, |_| {}).await {
+        match create_backup(&client, &path, BackupEncryption::StorageKey, |_| {}).await {
             Err(ImportError::BackupHasMissingReport { report_id, .. }) => {
                 assert_eq!(report_id, changed_id)
             }
@@ -711,7 +723,7 @@ async fn a_restore_advises_an_acceptance_only_for_a_store_with_every_report() {
         replacing_id: Some("r999".to_owned()),
         ..Member::default()
     };
-    let error = restore_backup(&client, &path, 1, |_, _| {})
+    let error = restore_backup(&client, &path, None, 1, |_, _| {})
         .await
         .unwrap_err();
     assert!(

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use nilhaven_client::api::TokenRestoreReceipt;
-use nilhaven_import::{BackupSummary, create_backup, restore_backup, write_backup};
+use nilhaven_config::{FINGERPRINT_KEY_FILE, read_storage_keys};
+use nilhaven_import::{
+    BackupEncryption, BackupSummary, create_backup, restore_backup, write_backup,
+};
 
 use super::accept_loss::NEW_HISTORY_MESSAGE;
 use super::import::{UploadArgs, format_outcomes};
@@ -15,8 +18,11 @@ use crate::standard_streams::{InputFile, is_standard_output};
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
-    /// The file to write, or - for standard output. It contains plaintext identifiers.
+    /// The file to write, or - for standard output. It is encrypted under the member's storage key.
     file: PathBuf,
+    /// Write JSON Lines with readable identifiers, which any member can restore.
+    #[arg(long)]
+    plaintext: bool,
     /// Continue even if the node cannot rule out that its data directory is old, which needs the aggregators.
     #[arg(long)]
     unverified: bool,
@@ -31,6 +37,9 @@ pub struct BackupArgs {
 pub struct RestoreArgs {
     /// A file from `nilhaven backup`, or - for standard input.
     file: PathBuf,
+    /// The organization directory, or a node's keys/, of another member that wrote the backup.
+    #[arg(long, value_name = "DIR")]
+    keys: Option<PathBuf>,
     #[command(flatten)]
     upload: UploadArgs,
     #[command(flatten)]
@@ -41,17 +50,23 @@ pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     let client = (args.connection.create_client()?).with_unverified_export(args.unverified);
     let progress = create_progress_bar("{spinner} {human_pos} reports");
     let on_progress = move |count| progress.set_position(count);
+    let encryption = match args.plaintext {
+        true => BackupEncryption::Plaintext,
+        false => BackupEncryption::StorageKey,
+    };
     if is_standard_output(&args.file) {
         let mut stdout = BufWriter::new(std::io::stdout().lock());
-        let summary =
-            block_on(async { Ok(write_backup(&client, &mut stdout, on_progress).await?) })?;
+        let summary = block_on(async {
+            Ok(write_backup(&client, &mut stdout, encryption, on_progress).await?)
+        })?;
         match args.json {
             true => eprintln!("{}", serde_json::to_string(&summary)?),
             false => eprintln!("{}", format_summary(&summary, "standard output")),
         }
         return Ok(());
     }
-    let summary = block_on(async { Ok(create_backup(&client, &args.file, on_progress).await?) })?;
+    let summary =
+        block_on(async { Ok(create_backup(&client, &args.file, encryption, on_progress).await?) })?;
     print_result(
         args.json,
         &summary,
@@ -71,10 +86,20 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         progress.set_length(entry_count);
         progress.set_position(completed_count);
     };
+    let keys = (args.keys)
+        .map(|directory| read_storage_keys(&directory.join(FINGERPRINT_KEY_FILE)))
+        .transpose()?;
     let input = InputFile::open(&args.file)?;
     let concurrency = args.upload.concurrency.into();
     let summary = block_on(async {
-        Ok(restore_backup(&client, &input.path, concurrency, on_progress).await?)
+        Ok(restore_backup(
+            &client,
+            &input.path,
+            keys.as_ref(),
+            concurrency,
+            on_progress,
+        )
+        .await?)
     })?;
     let new_history = (summary.new_history).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
     let text = format!(

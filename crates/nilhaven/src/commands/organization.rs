@@ -4,6 +4,7 @@ use std::io::IsTerminal as _;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use nilhaven_config::files::encode_document;
 use nilhaven_manifest::{Declaration, NamedHolders, Role};
 use nilhaven_setup::{Exchange, Organization, Profile};
 
@@ -163,6 +164,10 @@ pub enum OrganizationCommand {
     Enrol(StepOptions),
     /// Print the API token that `config generate` gives to the organization's nodes
     Token(OrganizationOption),
+    /// Print this member's secret storage keys, as a node's `keys.command` must print them
+    StorageKeys(OrganizationOption),
+    /// Add a key for this member's data directories and backups; the earlier keys remain readable
+    RotateStorageKey(OrganizationOption),
     /// Start a certificate rotation: add a second CA to the enrolment
     RotateCa(StepOptions),
     /// End a certificate rotation: remove the old CA from the enrolment
@@ -216,6 +221,19 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
         OrganizationCommand::Enrol(step) => publish_revision(&step, |_| Ok(())),
         OrganizationCommand::Token(organization) => {
             println!("{}", organization.open()?.read_api_token()?.as_str());
+            Ok(())
+        }
+        OrganizationCommand::StorageKeys(organization) => {
+            let document = encode_document(&organization.open()?.read_storage_keys()?);
+            print!("{}", str::from_utf8(&document)?);
+            Ok(())
+        }
+        OrganizationCommand::RotateStorageKey(organization) => {
+            let keys = organization.open()?.rotate_storage_key()?;
+            println!("storage key: {}", keys.get_current_id());
+            println!(
+                "next: back up the organization directory; then run `nilhaven config renew` for each node, and restart it"
+            );
             Ok(())
         }
         OrganizationCommand::RotateCa(step) => publish_revision(&step, Organization::add_ca),

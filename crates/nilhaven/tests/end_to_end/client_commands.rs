@@ -31,6 +31,16 @@ impl MemberCli<'_> {
         command
     }
 
+    /// Returns the option with which another member restores this one's backups.
+    fn format_keys_option(&self) -> String {
+        let consortium = &self.cluster.processes.get_prepared().consortium;
+        let name = &self.cluster.file.members[self.member_index].id;
+        format!(
+            "--keys {}",
+            consortium.get_organization_path(name).display()
+        )
+    }
+
     fn run_for_text(&self, arguments: &str) -> String {
         let output = self.build_command(arguments).output().unwrap();
         assert!(output.status.success(), "{arguments}: {output:?}");
@@ -271,6 +281,7 @@ fn reports_pass_through_pipes() {
     let [source, importer, restorer] = create_clis(&cluster, &directory);
     fs::write(directory.join("history.csv"), HISTORY).unwrap();
     source.run_for_text("import history.csv");
+    let restore = format!("restore - {}", source.format_keys_option());
     for (write, destination, read, outcome) in [
         ("export -", &importer, "import -", "created"),
         (
@@ -279,7 +290,7 @@ fn reports_pass_through_pipes() {
             "import /dev/stdin",
             "duplicates",
         ),
-        ("backup -", &restorer, "restore -", "created"),
+        ("backup -", &restorer, &restore, "created"),
     ] {
         let mut writer = source
             .build_command(write)
@@ -439,13 +450,16 @@ fn exports_and_backups_reproduce_the_reports_and_retractions() {
     let expected = source.run_for_text("export");
     assert_eq!(expected.lines().count(), 5);
 
+    restored.assert_failure("restore after.backup", "pass --keys");
+    let keys = source.format_keys_option();
+
     // Neither an older backup nor the original file brings a retracted report back.
     assert_eq!(
-        restored.run_for_json("restore after.backup")["retractions"],
+        restored.run_for_json(&format!("restore after.backup {keys}"))["retractions"],
         2
     );
     assert_eq!(
-        restored.run_for_json("restore before.backup")["retracted"],
+        restored.run_for_json(&format!("restore before.backup {keys}"))["retracted"],
         1
     );
     assert_eq!(restored.run_for_json("import history.csv")["retracted"], 1);

@@ -85,12 +85,23 @@ fn a_card_is_found_retracted_and_removed_from_every_file() {
     );
 
     let find_cards = || NODES.map(|node| cards.map(|card| is_on_disk(&cluster, node, card)));
-    assert_eq!(find_cards(), [[true; 3]; 3]);
+    assert_eq!(find_cards(), [[false; 3]; 3]);
+    // The store's own tests search the decrypted content. Here, no database of before may remain.
+    let read_key_ids = || {
+        let directories = NODES.map(|node| &cluster.file.find_node(node).unwrap().data_dir);
+        let paths = directories.into_iter().flat_map(|path| list_files(path));
+        let paths = paths.filter(|path| path.ends_with("KEY-ID"));
+        Vec::from_iter(paths.map(|path| std::fs::read(path).unwrap()))
+    };
+    let earlier_key_ids = read_key_ids();
     assert_eq!(
         run("compact"),
         "the compaction is verified on 3 of the member's 3 nodes"
     );
-    assert_eq!(find_cards(), [[false, false, true]; 3]);
+    assert_eq!(find_cards(), [[false; 3]; 3]);
+    let key_ids = read_key_ids();
+    assert_eq!([earlier_key_ids.len(), key_ids.len()], [2 * NODES.len(); 2]);
+    assert!(key_ids.iter().all(|id| !earlier_key_ids.contains(id)));
     assert_eq!(
         cluster
             .send_until_available("m00-2", "POST", "/v1/compactions", "{}")
@@ -319,6 +330,8 @@ fn tokens_and_revocations_survive_empty_data_directories_and_a_restore() {
     let mut command = build_command(&["restore", "--url", &other_member.nodes[0].url]);
     let output = command
         .arg(&backup)
+        .arg("--keys")
+        .arg((cluster.processes.get_prepared().consortium).get_organization_path("m00"))
         .env("NILHAVEN_TOKEN", &other_member.api_token)
         .output()
         .unwrap();

@@ -163,11 +163,12 @@ fn member_on_snapshots_of_the_same_term_counts_only_after_it_accepts_the_loss() 
     run_command(&cluster, &["compact"]).unwrap();
     let store = get_store_status(&cluster, NODES[0]);
     let files = list_files(store["kept_quarantines"][0].as_str().unwrap().as_ref());
+    // The key of the record of `case-2`, whose ID is packed.
     let has_report = |path| {
         fs::read(path)
             .unwrap()
             .windows(6)
-            .any(|bytes| bytes == b"case-2")
+            .any(|bytes| bytes == b"r\xcd\xfc\x4d\x84\xc0")
     };
     assert!(files.iter().any(has_report));
     let output = run_command(&cluster, &["status"]).unwrap_or_else(|output| output);

@@ -32,6 +32,7 @@ mod screening;
 mod staged_import;
 mod stalled_output;
 mod status;
+mod storage_keys;
 mod store_growth;
 mod token_expiry;
 mod token_secret;

@@ -383,7 +383,13 @@ fn start_with_missing_forms(cluster: &TestCluster) {
     let udids = (0..UDID_REPORT_COUNT).map(format_udid);
     let reports =
         udids.map(|udid| create_version_1_report(&udid, &[&udid], |inputs| key.tokenize(inputs)));
-    build_initial_state(&prepared.get_data_directories(0), reports.collect(), None).unwrap();
+    build_initial_state(
+        &prepared.get_data_directories(0),
+        &prepared.read_storage_keys(0).unwrap(),
+        reports.collect(),
+        None,
+    )
+    .unwrap();
     for name in MEMBER_NODES {
         cluster.processes.start_node(name).unwrap();
         cluster.wait_for_log(name, "member node started");

@@ -63,7 +63,13 @@ fn reports_are_retokenized_before_their_member_counts() {
     });
     // An evaluation would replace this token, so it shows that unaffected identifiers get none.
     reports[2].tokens = vec![Token([0x11; 16])];
-    build_initial_state(&prepared.get_data_directories(0), reports.to_vec(), None).unwrap();
+    build_initial_state(
+        &prepared.get_data_directories(0),
+        &prepared.read_storage_keys(0).unwrap(),
+        reports.to_vec(),
+        None,
+    )
+    .unwrap();
 
     // Without aggregators there are no tokens, and the member must not offer to score.
     let is_member = |name: &str| name.starts_with('m');
@@ -119,8 +125,10 @@ fn reports_are_retokenized_before_their_member_counts() {
         json!(["11".repeat(16)])
     );
 
-    for (member, subcommand) in api.file.members.iter().zip(["backup", "restore"]) {
-        let output = build_command(&[subcommand, "reports.backup"])
+    let commands = [&["backup", "--plaintext"][..], &["restore"]];
+    for (member, arguments) in api.file.members.iter().zip(commands) {
+        let output = build_command(arguments)
+            .arg("reports.backup")
             .env("NILHAVEN_URL", &member.nodes[0].url)
             .env("NILHAVEN_TOKEN", &member.api_token)
             .current_dir(&*files)
@@ -173,7 +181,13 @@ fn upgraded_member_counts_only_with_the_levels_of_a_service_that_finds_cases_by_
     let devices = [SHORT_IMEI, "'d-18", "'d-19", "d-20"];
     let reports = devices
         .map(|device| create_version_1_report(device, &[device], |inputs| key.tokenize(inputs)));
-    build_initial_state(&prepared.get_data_directories(0), reports.to_vec(), None).unwrap();
+    build_initial_state(
+        &prepared.get_data_directories(0),
+        &prepared.read_storage_keys(0).unwrap(),
+        reports.to_vec(),
+        None,
+    )
+    .unwrap();
     let cluster = prepared.start().unwrap();
     let api = Api::new(cluster.get_file());
     cluster.wait_until_node_ready("m02-0", TIMEOUT).unwrap();
@@ -235,7 +249,13 @@ fn report_with_several_forms_counts_once_until_its_retraction() {
         "00008030001a2b3c4d5e802e",
     ];
     let report = create_version_1_report("udid", &forms, |inputs| key.tokenize(inputs));
-    build_initial_state(&prepared.get_data_directories(0), vec![report], None).unwrap();
+    build_initial_state(
+        &prepared.get_data_directories(0),
+        &prepared.read_storage_keys(0).unwrap(),
+        vec![report],
+        None,
+    )
+    .unwrap();
     cluster.restart_nodes(&["m00-0", "m00-1", "m00-2"]);
     let verdict = cluster.wait_for_responders("m01-0", &forms, 6);
     for result in verdict["identifiers"].as_array().unwrap() {

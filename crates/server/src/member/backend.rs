@@ -93,6 +93,7 @@ impl Node {
             node_count: self.replica_count as u8,
             applied_index: status.applied_index.unwrap_or_default(),
             compacted_index: status.compacted_index,
+            storage_key: status.storage_key.map(|id| id.to_string()),
             identifier_count: status.token_count,
             scorer_overridden: status.is_scorer_overridden,
             unscored_count: status.unscored_count,
@@ -219,7 +220,11 @@ impl MemberBackend for Node {
     }
 
     fn get_member_secret(&self) -> [u8; 32] {
-        *self.fingerprint_key.as_bytes()
+        *self.storage_keys.get_fingerprint_key().as_bytes()
+    }
+
+    fn get_backup_key(&self, key_id: Option<&str>) -> Result<nilhaven_api::BackupKey, FieldError> {
+        super::backup_keys::get_backup_key(&self.storage_keys, key_id)
     }
 
     async fn approve_manifest(&self, hash: [u8; 32]) -> Result<Option<u32>, ReportError> {

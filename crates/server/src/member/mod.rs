@@ -2,6 +2,7 @@
 
 mod agreed_clock;
 mod backend;
+mod backup_keys;
 mod chunk_scheduler;
 mod declines;
 mod disputes;

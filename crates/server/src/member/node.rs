@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nilhaven_config::MemberConfig;
-use nilhaven_crypto::{FingerprintKey, Token};
+use nilhaven_crypto::{Token, storage::StorageKeys};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::member::{AggregatorAddress, MemberNode};
 use nilhaven_protocol::message::Rejection;
@@ -63,7 +63,7 @@ pub struct Node {
     pub store: Store,
     pub token_backups: Arc<TokenBackups>,
     pub standby: MemberStandby,
-    pub fingerprint_key: FingerprintKey,
+    pub storage_keys: StorageKeys,
 }
 
 impl Node {
@@ -103,6 +103,7 @@ impl Node {
             listen: config.store.listen,
             secondary_protocol: Some(nilhaven_protocol::message::WIRE_PROTOCOL),
             data_directory: config.data_dir.clone(),
+            storage_keys: identity.storage_keys.clone(),
             runtime_directory: prepare_runtime_directory(
                 config.runtime_dir.as_deref(),
                 config.local_cluster,
@@ -187,7 +188,7 @@ impl Node {
             store,
             token_backups,
             standby,
-            fingerprint_key,
+            storage_keys: identity.storage_keys,
         });
         metrics::counter!(crate::member::query::INVALID_VALUE_METRIC).increment(0);
 

@@ -71,11 +71,15 @@ impl<'a> Attributes<'a> {
     }
 }
 
-impl Serialize for StoredReport {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+impl StoredReport {
+    fn serialize_with_id<S: Serializer>(
+        &self,
+        report_id: &str,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
         let content = &self.content;
         let fields = (
-            &content.report_id,
+            report_id,
             &content.identifiers,
             &self.tokens,
             Attributes::from_report(content),
@@ -85,6 +89,21 @@ impl Serialize for StoredReport {
             content.expires_at_ms,
         );
         fields.serialize(serializer)
+    }
+}
+
+impl Serialize for StoredReport {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.serialize_with_id(&self.content.report_id, serializer)
+    }
+}
+
+/// Serializes as a report with an empty ID.
+pub(crate) struct ReportWithoutId<'a>(pub &'a StoredReport);
+
+impl Serialize for ReportWithoutId<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize_with_id("", serializer)
     }
 }
 

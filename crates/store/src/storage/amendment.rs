@@ -119,10 +119,11 @@ impl Transaction<'_> {
             }
         }
         let expiry_key = ExpiryEntry::from_report(saved).map(|entry| entry.to_key());
-        let saved_keys = list_search_keys(saved).chain(expiry_key);
+        let saved_keys = list_search_keys(&self.state.search_key, saved).chain(expiry_key);
         self.pending_rows.extend(saved_keys.map(|key| (key, None)));
-        self.pending_rows
-            .extend(list_search_keys(amended).map(|key| (key, Some(Vec::new()))));
+        self.pending_rows.extend(
+            list_search_keys(&self.state.search_key, amended).map(|key| (key, Some(Vec::new()))),
+        );
         let state = self.schedule_expiry(amended);
         // A new record does not count yet, like an expired one.
         let record = Record {

@@ -19,15 +19,22 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use nilhaven_crypto::storage::{MissingStorageKey, StorageKeys};
 use tempfile::TempDir;
 
+use super::encryption::RowCipher;
 use super::release_files::RELEASE_DIRECTORY;
+use super::rewritable::{find_current_version, get_version_path, list_versions};
+use super::state::RECORDS_DIRECTORY;
 use crate::recovery::attestation::Attestor;
 
 const FORMAT: &str = "nilhaven-store 4\n";
-/// Formats whose rows and log entries are valid in [`FORMAT`].
-const COMPATIBLE_FORMATS: [&str; 2] = ["nilhaven-store 2\n", "nilhaven-store 3\n"];
-const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
+/// Formats 1 to 3, which a start converts.
+const PLAINTEXT_FORMATS: [&str; 3] = [
+    "nilhaven-store 1\n",
+    "nilhaven-store 2\n",
+    "nilhaven-store 3\n",
+];
 pub(super) const STATE_PREFIX: &str = "state-";
 const INCOMING_PREFIX: &str = "incoming-";
 const PRIVATE_MODE: u32 = 0o700;
@@ -36,21 +43,23 @@ const PRIVATE_MODE: u32 = 0o700;
 pub(crate) struct DataDirectory {
     pub(super) path: PathBuf,
     pub attestor: Arc<Attestor>,
+    pub keys: Arc<StorageKeys>,
     _lock: File,
 }
 
 impl DataDirectory {
-    /// Creates the directory if needed, locks it, and checks its format version.
-    pub(crate) fn open(path: &Path) -> io::Result<Self> {
-        Self::open_with_marker(path, None)
+    /// Creates the directory if needed, locks it, and checks its format version and that `keys`
+    /// has its storage keys.
+    pub(crate) fn open(path: &Path, keys: Arc<StorageKeys>) -> io::Result<Self> {
+        Self::open_with_marker(path, keys, None)
     }
 
     /// Like [`Self::open`], with an attestation marker in `runtime_directory`.
     pub(crate) fn open_with_marker(
         path: &Path,
+        keys: Arc<StorageKeys>,
         runtime_directory: Option<&Path>,
     ) -> io::Result<Self> {
-        // Reports hold plaintext identifiers.
         create_private_directory(path)?;
         let path = path.canonicalize()?;
         let lock = File::create(path.join("LOCK"))?;
@@ -60,17 +69,12 @@ impl DataDirectory {
         let directory = Self {
             attestor: Arc::new(Attestor::open(runtime_directory, &path)?),
             path,
+            keys,
             _lock: lock,
         };
         match fs::read(directory.path.join("FORMAT")) {
-            Ok(format)
-                if [PREVIOUS_FORMAT, FORMAT]
-                    .map(str::as_bytes)
-                    .contains(&&*format) => {}
-            // An earlier release must refuse the directory, which it would otherwise take for corrupt.
-            Ok(format) if COMPATIBLE_FORMATS.map(str::as_bytes).contains(&&*format) => {
-                directory.write_file("FORMAT", FORMAT)?;
-            }
+            Ok(format) if format == FORMAT.as_bytes() => directory.check_storage_keys()?,
+            Ok(format) if PLAINTEXT_FORMATS.map(str::as_bytes).contains(&&*format) => {}
             Ok(format) => {
                 let format = String::from_utf8_lossy(&format);
                 return Err(io::Error::other(format!(
@@ -94,6 +98,23 @@ impl DataDirectory {
             }
         }
         Ok(directory)
+    }
+
+    /// Fails only for a missing key. Opening the databases reports any other defect, and can repair it.
+    fn check_storage_keys(&self) -> io::Result<()> {
+        let state = self.list_states()?.pop();
+        let records = state.map(|(_, path)| path.join(RECORDS_DIRECTORY));
+        for base_path in records.into_iter().chain([self.get_log_path()]) {
+            let result = find_current_version(&base_path)
+                .and_then(|(_, path)| RowCipher::open(&path, &self.keys));
+            if let Some(Ok(MissingStorageKey(id))) = result.err().map(io::Error::downcast) {
+                return Err(io::Error::other(format!(
+                    "it is encrypted under storage key {id}, which this node lacks; its data is unchanged. \
+                     Give the node the member's keys with `nilhaven config renew`, or through `keys.command`"
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {
@@ -133,8 +154,11 @@ impl DataDirectory {
         Ok(self.path.join(format!("{STATE_PREFIX}{number}")))
     }
 
-    pub(super) fn has_previous_format(&self) -> io::Result<bool> {
-        Ok(fs::read(self.path.join("FORMAT"))? == PREVIOUS_FORMAT.as_bytes())
+    /// Returns the version of a directory that has not been converted yet.
+    pub(super) fn find_plaintext_version(&self) -> io::Result<Option<usize>> {
+        let format = fs::read(self.path.join("FORMAT"))?;
+        let index = (PLAINTEXT_FORMATS.iter()).position(|known| known.as_bytes() == format);
+        Ok(index.map(|index| index + 1))
     }
 
     /// Switches to the current format. `incoming` holds the converted log and state, durably.
@@ -157,9 +181,11 @@ impl DataDirectory {
             fs::rename(migrated.join("state"), self.get_next_state_path()?)?;
         }
         if migrated.join("log").try_exists()? {
-            if self.get_log_path().try_exists()? {
-                fs::remove_dir_all(self.get_log_path())?;
+            for number in list_versions(&self.get_log_path())? {
+                fs::remove_dir_all(get_version_path(&self.get_log_path(), number))?;
             }
+            // A version that returned after a power loss would supersede the converted log.
+            sync_path(&self.path)?;
             fs::rename(migrated.join("log"), self.get_log_path())?;
         }
         sync_path(&self.path)?;

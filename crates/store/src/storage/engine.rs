@@ -3,8 +3,8 @@
 use std::io;
 use std::path::Path;
 
-use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
+use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
 
 use super::directory::create_private_directory;
 use super::engine_check::verify_database;
@@ -45,11 +45,13 @@ pub(super) fn open_database(path: &Path, cache_bytes: u64) -> io::Result<Databas
 }
 
 pub(super) fn create_database(path: &Path, cache_bytes: u64) -> io::Result<Database> {
-    // `fjall` creates its files with the process's umask, and they hold plaintext identifiers.
+    // `fjall` creates its files with the process's umask, and their keys hold report IDs.
     create_private_directory(path)?;
     Database::builder(path)
         .cache_size(cache_bytes)
         .worker_threads(WORKER_COUNT)
+        // Ciphertext does not compress.
+        .journal_compression(CompressionType::None)
         .max_journaling_size(MAX_JOURNAL_BYTES)
         .max_cached_files(Some(MAX_CACHED_FILES))
         .open()
@@ -73,6 +75,7 @@ pub(super) fn create_keyspace(database: &Database, name: &str) -> io::Result<Key
     let create_options = || {
         KeyspaceCreateOptions::default()
             .max_memtable_size(MAX_MEMTABLE_BYTES)
+            .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
             .filter_block_partitioning_policy(PartitioningPolicy::all(true))
             .index_block_partitioning_policy(PartitioningPolicy::all(true))
             .filter_block_pinning_policy(PinningPolicy::all(false))
@@ -84,7 +87,10 @@ pub(super) fn create_keyspace(database: &Database, name: &str) -> io::Result<Key
 }
 
 /// Starts writing the memtables of `keyspaces` to table files, unless they are nearly empty.
-pub(super) fn flush_memtables(database: &Database, keyspaces: &[Keyspace]) -> io::Result<()> {
+pub(super) fn flush_memtables<'a>(
+    database: &Database,
+    keyspaces: impl Iterator<Item = &'a Keyspace>,
+) -> io::Result<()> {
     if database.write_buffer_size() >= MIN_FLUSH_BYTES {
         for keyspace in keyspaces {
             keyspace.rotate_memtable().map_err(convert_error)?;

@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
+use nilhaven_crypto::storage::SearchKey;
 use serde::{Deserialize, Serialize};
 
 use super::Storage;
@@ -29,8 +30,11 @@ pub(crate) struct Erasure {
 }
 
 /// Returns the keys of the rows that exist only for `report`, besides its record.
-pub(super) fn list_derived_keys(report: &StoredReport) -> impl Iterator<Item = Vec<u8>> {
-    list_search_keys(report)
+fn list_derived_keys<'a>(
+    key: &'a SearchKey,
+    report: &'a StoredReport,
+) -> impl Iterator<Item = Vec<u8>> {
+    list_search_keys(key, report)
         .chain(ExpiryEntry::from_report(report).map(|entry| entry.to_key()))
         .chain(
             [create_former_tokens_key, create_checksum_key]
@@ -46,7 +50,7 @@ impl Transaction<'_> {
                 for key in record
                     .report
                     .iter()
-                    .flat_map(|report| list_derived_keys(report))
+                    .flat_map(|report| list_derived_keys(&self.state.search_key, report))
                 {
                     self.pending_rows.insert(key, None);
                 }
@@ -60,7 +64,7 @@ impl Transaction<'_> {
         self.record_erasure();
         let tombstone = Record::create_tombstone(outcome == RetractOutcome::Retracted);
         self.pending_rows
-            .insert(create_report_key(report_id), Some(encode(&tombstone)));
+            .insert(create_report_key(report_id), Some(tombstone.encode()));
         Ok(outcome)
     }
 

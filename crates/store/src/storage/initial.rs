@@ -4,11 +4,13 @@ use std::borrow::Cow;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use fjall::Slice;
 use itertools::Itertools;
 use nilhaven_api::Category;
 use nilhaven_crypto::Token;
+use nilhaven_crypto::storage::StorageKeys;
 use nilhaven_identifier::NORMALIZATION_VERSION;
 use nilhaven_index::{Features, Index};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -64,6 +66,7 @@ impl Filler {
 /// a member may also be built on separate machines.
 pub fn build_initial_state(
     data_directories: &[PathBuf],
+    keys: &StorageKeys,
     mut reports: Vec<StoredReport>,
     filler: Option<Filler>,
 ) -> Result<(), StoreError> {
@@ -87,7 +90,7 @@ pub fn build_initial_state(
     let mut built_state: Option<PathBuf> = None;
     for path in data_directories {
         let create_replica = || {
-            let directory = DataDirectory::open(path)?;
+            let directory = DataDirectory::open(path, Arc::new(keys.clone()))?;
             if directory.find_state()?.is_some() || directory.get_log_path().try_exists()? {
                 return Err(io::Error::new(
                     io::ErrorKind::AlreadyExists,
@@ -99,6 +102,7 @@ pub fn build_initial_state(
                 Some(source) => clone_directory(source, incoming.path())?,
                 None => write_state(
                     incoming.path(),
+                    keys,
                     &reports,
                     filler.unwrap_or(Filler { seed: 0, count: 0 }),
                 )?,
@@ -114,7 +118,12 @@ pub fn build_initial_state(
     Ok(())
 }
 
-fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Result<()> {
+fn write_state(
+    path: &Path,
+    keys: &StorageKeys,
+    reports: &[StoredReport],
+    filler: Filler,
+) -> io::Result<()> {
     let mut postings = Vec::new();
     for report in reports {
         let features = report.to_features();
@@ -147,7 +156,7 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
         };
         (
             create_report_key(&report.content.report_id),
-            encode(&record),
+            record.encode(),
         )
     });
     let tally_rows = postings
@@ -171,13 +180,14 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
     } else {
         NORMALIZATION_VERSION
     };
+    let search_key = &keys.derive_search_key();
     // The reports are in ID order, so this is the order of the keys.
     let search_rows = reports
         .iter()
         .enumerate()
         .flat_map(|(position, report)| {
             let identifiers = report.content.identifiers.iter();
-            identifiers.map(move |identifier| (hash_identifier(identifier), position))
+            identifiers.map(move |identifier| (hash_identifier(search_key, identifier), position))
         })
         .sorted_unstable()
         .dedup()
@@ -198,7 +208,7 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
         .chain(tally_rows)
         .chain([(ERASURE_KEY.to_vec(), encode(&Erasure::default()))])
         .map(|(key, value)| (Slice::from(key), Slice::from(value)));
-    State::build_records(path, rows)?;
+    State::build_records(path, keys, rows)?;
     let tokens = postings.into_iter().chain(filler.generate_tokens());
     Index::build(
         path.join(INDEX_DIRECTORY),

@@ -10,11 +10,13 @@ use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 
 use super::directory::DataDirectory;
-use super::engine::{convert_error, create_database, create_keyspace};
+use super::encryption::Rows;
+use super::engine::convert_error;
 use super::rewritable::{DatabaseVersion, RewritableDatabase, list_versions};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Entry, LogId, Vote};
 
+pub(super) const LOG_KEYSPACES: &[&str] = &["log"];
 /// The index of the only keyspace.
 const LOG: usize = 0;
 const VOTE_KEY: &[u8] = b"v";
@@ -56,10 +58,11 @@ impl LogDatabase {
         let path = directory.get_log_path();
         if list_versions(&path)?.is_empty() {
             let incoming = directory.create_incoming()?;
-            create_keyspace(&create_database(incoming.path(), CACHE_BYTES)?, "log")?;
+            DatabaseVersion::create(incoming.path(), LOG_KEYSPACES, CACHE_BYTES, &directory.keys)?;
             directory.publish(incoming, &path)?;
         }
-        let rows = RewritableDatabase::open(path, &["log"], CACHE_BYTES)?;
+        let rows =
+            RewritableDatabase::open(path, LOG_KEYSPACES, CACHE_BYTES, directory.keys.clone())?;
         Ok(Self { rows })
     }
 
@@ -163,7 +166,7 @@ impl LogDatabase {
     }
 }
 
-fn scan_entries(version: &DatabaseVersion, range: Range<u64>) -> fjall::Iter {
+fn scan_entries(version: &DatabaseVersion, range: Range<u64>) -> impl Rows {
     version.keyspaces[LOG].range(create_entry_key(range.start)..create_entry_key(range.end))
 }
 

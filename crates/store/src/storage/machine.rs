@@ -60,11 +60,11 @@ impl StateMachine {
                 Some(path) => path,
                 None => {
                     let incoming = directory.create_incoming()?;
-                    State::build_empty(incoming.path())?;
+                    State::build_empty(incoming.path(), &directory.keys)?;
                     directory.publish_state(incoming)?
                 }
             };
-            let (state, progress) = State::open(path, &options)?;
+            let (state, progress) = State::open(path, &options, &directory.keys)?;
             let current = watch::Sender::new(AppliedState {
                 state: Arc::new(state),
                 progress,
@@ -226,8 +226,11 @@ impl RaftStateMachine<Types> for StateMachine {
     ) -> io::Result<()> {
         let install = move |shared: &Shared, previous: AppliedState| {
             let incoming = snapshot.into_directory(&shared.directory)?;
-            let (state, progress) =
-                State::open(shared.directory.publish_state(incoming)?, &shared.options)?;
+            let (state, progress) = State::open(
+                shared.directory.publish_state(incoming)?,
+                &shared.options,
+                &shared.directory.keys,
+            )?;
             shared.current.send_replace(AppliedState {
                 state: Arc::new(state),
                 progress,

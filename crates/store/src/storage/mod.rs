@@ -1,10 +1,10 @@
 //! Everything on disk: the Raft log, the report records and the index.
 
 mod amendment;
-mod backfill;
 mod batch_sequence;
 pub(crate) mod directory;
 pub(crate) mod disputes;
+mod encryption;
 mod engine;
 mod engine_check;
 mod erasure;
@@ -16,6 +16,8 @@ mod log_database;
 mod look_ahead;
 pub(crate) mod machine;
 mod migration;
+mod migration_v1;
+mod packed_id;
 mod pending_levels;
 mod pending_rows;
 pub(crate) mod quarantine;
@@ -44,6 +46,7 @@ pub(crate) mod write_monitor;
 use std::io;
 use std::sync::Arc;
 
+use nilhaven_crypto::storage::StorageKeyId;
 use tokio::sync::watch;
 
 use self::directory::DataDirectory;
@@ -189,6 +192,23 @@ impl Storage {
         self.disk
             .run(move || log.flush_memtables().and_then(|()| state.flush_memtables()))
             .await
+    }
+
+    /// Returns the ID of a storage key that the log or the state uses, preferring one that is not `current`.
+    pub(crate) fn find_storage_key(&self, current: StorageKeyId) -> StorageKeyId {
+        let state = self.machine.get_current().state;
+        let ids = [
+            self.log.database.rows.get_storage_key(),
+            state.database.get_storage_key(),
+        ];
+        ids.into_iter().find(|&id| id != current).unwrap_or(current)
+    }
+
+    /// Rewrites both databases under the current storage key.
+    pub(crate) async fn reencrypt_databases(&self) -> io::Result<()> {
+        let state = self.machine.get_current().state;
+        state.database.rewrite_files().await?;
+        self.rewrite_log().await
     }
 
     /// Prepares for a new run of Raft: fences the previous run, makes everything durable, and makes

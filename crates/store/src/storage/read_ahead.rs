@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use nilhaven_crypto::Token;
 use openraft::EntryPayload;
 
-use super::schema::{Record, create_report_key};
+use super::schema::Record;
 use super::state::State;
 use super::transaction::PendingTally;
 use crate::raft_types::{Entry, Operation};
@@ -89,7 +89,7 @@ fn read_inputs(
     report: &StoredReport,
     read_tokens: &mut HashSet<Token>,
 ) -> io::Result<SaveInputs> {
-    let record: Option<Record> = state.read_value(&create_report_key(&report.content.report_id))?;
+    let record = state.read_record(&report.content.report_id)?;
     let tallies = (report.tokens.iter())
         .filter(|&&token| record.is_none() && read_tokens.insert(token))
         .map(|&token| Ok((token, PendingTally::read(state, &token)?)))

@@ -17,6 +17,7 @@ mod tests {
     use std::fs;
 
     use super::*;
+    use crate::test_data::create_keys;
 
     #[test]
     fn release_files_of_version_1_survive_a_restart() {
@@ -24,7 +25,7 @@ mod tests {
         let parent = root.path().join("incoming-release-1");
         fs::create_dir(&parent).unwrap();
         fs::write(parent.join("equivalents"), "").unwrap();
-        let directory = DataDirectory::open(root.path()).unwrap();
+        let directory = DataDirectory::open(root.path(), create_keys()).unwrap();
         assert!(directory.has_equivalents_marker());
     }
 }

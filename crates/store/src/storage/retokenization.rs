@@ -43,9 +43,10 @@ impl Transaction<'_> {
             .clone_from(&migrated.content.identifiers);
         report.tokens.clone_from(&migrated.tokens);
         self.pending_rows
-            .extend(list_search_keys(saved).map(|key| (key, None)));
-        self.pending_rows
-            .extend(list_search_keys(&report).map(|key| (key, Some(Vec::new()))));
+            .extend(list_search_keys(&self.state.search_key, saved).map(|key| (key, None)));
+        self.pending_rows.extend(
+            list_search_keys(&self.state.search_key, &report).map(|key| (key, Some(Vec::new()))),
+        );
         let service_levels = match state {
             ReportState::Live => self.read_inherited_levels(saved, &report)?,
             _ => Vec::new(),

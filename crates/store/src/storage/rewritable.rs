@@ -4,7 +4,8 @@
 //! a compaction happens to cover it. A copy has neither (journal/erasure.md).
 //!
 //! Version 0 is at `base_path`, and version N at `base_path.N`. The highest version with the file
-//! `COMPLETE` is current; version 0 needs none.
+//! `COMPLETE` is current; version 0 needs none. Each version has its own data key, under the storage
+//! key that was current at its creation.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,8 +14,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use fjall::{Database, Keyspace, PersistMode, Slice};
+use fjall::{Database, PersistMode, Slice};
 use itertools::Itertools;
+use nilhaven_crypto::storage::{StorageKeyId, StorageKeys};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
@@ -22,6 +24,7 @@ use tokio::task::spawn_blocking;
 
 use super::batch_sequence::{BatchSequence, SEQUENCE_PREFIX};
 use super::directory::sync_path;
+use super::encryption::{EncryptedKeyspace, RowCipher};
 use super::engine::{
     convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
     sync_database,
@@ -44,7 +47,7 @@ pub(super) type RowWrite = (usize, Slice, Option<Slice>);
 
 /// One open version. A reader must hold it for as long as it uses an iterator or a snapshot of it.
 pub(super) struct DatabaseVersion {
-    pub keyspaces: Vec<Keyspace>,
+    pub keyspaces: Vec<EncryptedKeyspace>,
     pub database: Database,
     number: u64,
     /// One for each keyspace. It is locked during each write.
@@ -52,11 +55,33 @@ pub(super) struct DatabaseVersion {
 }
 
 impl DatabaseVersion {
-    fn new(database: Database, keyspaces: Vec<Keyspace>, number: u64) -> io::Result<Self> {
+    /// Creates an empty database at `path`, as version 0.
+    pub(super) fn create(
+        path: &Path,
+        keyspace_names: &[&str],
+        cache_bytes: u64,
+        keys: &StorageKeys,
+    ) -> io::Result<Self> {
+        let database = create_database(path, cache_bytes)?;
+        let cipher = RowCipher::create(path, keys)?;
+        let keyspaces = (keyspace_names.iter())
+            .map(|name| create_keyspace(&database, name))
+            .try_collect()?;
+        Self::new(database, keyspaces, &cipher, 0)
+    }
+
+    fn new(
+        database: Database,
+        keyspaces: Vec<fjall::Keyspace>,
+        cipher: &Arc<RowCipher>,
+        number: u64,
+    ) -> io::Result<Self> {
         let sequences = keyspaces.iter().map(BatchSequence::read_verified);
         Ok(Self {
             sequences: Mutex::new(sequences.try_collect()?),
-            keyspaces,
+            keyspaces: (keyspaces.into_iter())
+                .map(|raw| EncryptedKeyspace::new(raw, cipher))
+                .collect(),
             database,
             number,
         })
@@ -67,19 +92,20 @@ impl DatabaseVersion {
         let mut sequences = self.sequences.lock();
         for (index, keyspace) in self.keyspaces.iter().enumerate() {
             if rows.iter().any(|row| row.0 == index) {
-                sequences[index].append_batch(&mut batch, keyspace);
+                sequences[index].append_batch(&mut batch, &keyspace.raw);
             }
         }
         for (keyspace, key, value) in rows {
-            match value {
-                Some(value) => batch.insert(&self.keyspaces[keyspace], key, value),
-                None => batch.remove(&self.keyspaces[keyspace], key),
+            let EncryptedKeyspace { raw, cipher } = &self.keyspaces[keyspace];
+            match value.map(|value| cipher.encrypt_value(&key, value)) {
+                Some(value) => batch.insert(raw, key, value),
+                None => batch.remove(raw, key),
             }
         }
         batch.commit().map_err(convert_error)
     }
 
-    fn read_row(&self, keyspace: usize, key: &[u8]) -> io::Result<Option<Slice>> {
+    pub(super) fn read_row(&self, keyspace: usize, key: &[u8]) -> io::Result<Option<Slice>> {
         self.keyspaces[keyspace].get(key).map_err(convert_error)
     }
 
@@ -96,7 +122,7 @@ impl DatabaseVersion {
     }
 }
 
-/// Every method but [`Self::rewrite_files`] and [`Self::get_version`] blocks.
+/// Every method but [`Self::rewrite_files`] and the getters blocks.
 pub(super) struct RewritableDatabase {
     current: ArcSwap<DatabaseVersion>,
     /// During a rewrite, the rows written since they were copied. It is locked during each write.
@@ -106,34 +132,37 @@ pub(super) struct RewritableDatabase {
     /// The version before the current one, whose files must outlast its readers.
     previous: Mutex<Weak<DatabaseVersion>>,
     base_path: PathBuf,
+    keyspace_names: &'static [&'static str],
     cache_bytes: u64,
+    keys: Arc<StorageKeys>,
 }
 
 impl RewritableDatabase {
     /// Opens the current version, and deletes the others.
     pub(super) fn open(
         base_path: PathBuf,
-        keyspace_names: &[&str],
+        keyspace_names: &'static [&'static str],
         cache_bytes: u64,
+        keys: Arc<StorageKeys>,
     ) -> io::Result<Arc<Self>> {
-        let mut number = 0;
-        for version in list_versions(&base_path)? {
-            if (get_version_path(&base_path, version).join(COMPLETE_FILE)).try_exists()? {
-                number = number.max(version);
-            }
-        }
-        let database = open_database(&get_version_path(&base_path, number), cache_bytes)?;
+        let (number, path) = find_current_version(&base_path)?;
+        let cipher = RowCipher::open(&path, &keys)?;
+        let database = open_database(&path, cache_bytes)?;
         let keyspaces = keyspace_names
             .iter()
             .map(|name| open_keyspace(&database, name))
             .try_collect()?;
         let opened = Self {
-            current: ArcSwap::from_pointee(DatabaseVersion::new(database, keyspaces, number)?),
+            current: ArcSwap::from_pointee(DatabaseVersion::new(
+                database, keyspaces, &cipher, number,
+            )?),
             changed_keys: Mutex::default(),
             rewrite_lock: Mutex::default(),
             previous: Mutex::default(),
             base_path,
+            keyspace_names,
             cache_bytes,
+            keys,
         };
         opened.delete_other_versions()?;
         Ok(Arc::new(opened))
@@ -141,6 +170,10 @@ impl RewritableDatabase {
 
     pub(super) fn get_version(&self) -> Arc<DatabaseVersion> {
         self.current.load_full()
+    }
+
+    pub(super) fn get_storage_key(&self) -> StorageKeyId {
+        self.get_version().keyspaces[0].cipher.storage_key
     }
 
     pub(super) fn read_value<T: DeserializeOwned>(
@@ -170,13 +203,17 @@ impl RewritableDatabase {
 
     pub(super) fn flush_memtables(&self) -> io::Result<()> {
         let version = self.get_version();
-        flush_memtables(&version.database, &version.keyspaces)
+        let keyspaces = version.keyspaces.iter().map(|keyspace| &keyspace.raw);
+        flush_memtables(&version.database, keyspaces)
     }
 
     /// Reads every row, which verifies the checksum of every data block.
     pub(super) fn verify_tables(&self) -> io::Result<()> {
         let version = self.get_version();
-        let mut rows = version.keyspaces.iter().flat_map(Keyspace::iter);
+        let mut rows = version
+            .keyspaces
+            .iter()
+            .flat_map(|keyspace| keyspace.raw.iter());
         rows.try_for_each(|row| row.key().map(drop).map_err(convert_error))
     }
 
@@ -233,28 +270,21 @@ impl RewritableDatabase {
     ) -> io::Result<DatabaseVersion> {
         let number = source.number + 1;
         let path = get_version_path(&self.base_path, number);
-        let database = create_database(&path, self.cache_bytes)?;
-        let mut keyspaces = Vec::new();
-        for source_keyspace in &source.keyspaces {
-            let keyspace = create_keyspace(&database, source_keyspace.name())?;
-            let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
-            for (row_index, row) in source_keyspace.range(..SEQUENCE_PREFIX).enumerate() {
+        let copy =
+            DatabaseVersion::create(&path, self.keyspace_names, self.cache_bytes, &self.keys)?;
+        for (source_keyspace, keyspace) in source.keyspaces.iter().zip(&copy.keyspaces) {
+            let rows = source_keyspace.range(..SEQUENCE_PREFIX).enumerate();
+            keyspace.ingest_rows(rows.map(|(row_index, row)| {
                 if row_index % CHECK_INTERVAL_ROWS == 0 {
                     if is_cancelled() {
                         return Err(io::ErrorKind::Interrupted.into());
                     }
                     check_free_space(&path)?;
                 }
-                let (key, value) = row.into_inner().map_err(convert_error)?;
-                // A slice shares its whole block, and the table's index keeps one key per block.
-                ingestion
-                    .write(Slice::new(&key), value)
-                    .map_err(convert_error)?;
-            }
-            ingestion.finish().map_err(convert_error)?;
-            keyspaces.push(keyspace);
+                row.into_inner().map_err(convert_error)
+            }))?;
         }
-        DatabaseVersion::new(database, keyspaces, number)
+        Ok(DatabaseVersion { number, ..copy })
     }
 
     fn publish_copy(&self, source: &DatabaseVersion, copy: DatabaseVersion) -> io::Result<()> {
@@ -308,7 +338,18 @@ pub(super) fn list_versions(base_path: &Path) -> io::Result<Vec<u64>> {
     numbers.collect()
 }
 
-fn get_version_path(base_path: &Path, number: u64) -> PathBuf {
+/// Returns the number and the path of the current version.
+pub(super) fn find_current_version(base_path: &Path) -> io::Result<(u64, PathBuf)> {
+    let mut number = 0;
+    for version in list_versions(base_path)? {
+        if (get_version_path(base_path, version).join(COMPLETE_FILE)).try_exists()? {
+            number = number.max(version);
+        }
+    }
+    Ok((number, get_version_path(base_path, number)))
+}
+
+pub(super) fn get_version_path(base_path: &Path, number: u64) -> PathBuf {
     match number {
         0 => base_path.to_owned(),
         _ => base_path.with_extension(number.to_string()),
@@ -338,13 +379,14 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use super::*;
+    use crate::test_data::create_keys;
 
     fn open_rewritable(directory: &Path) -> Arc<RewritableDatabase> {
         let path = directory.join("rows");
         if list_versions(&path).unwrap().is_empty() {
-            create_keyspace(&create_database(&path, 1 << 20).unwrap(), "rows").unwrap();
+            DatabaseVersion::create(&path, &["rows"], 1 << 20, &create_keys()).unwrap();
         }
-        RewritableDatabase::open(path, &["rows"], 1 << 20).unwrap()
+        RewritableDatabase::open(path, &["rows"], 1 << 20, create_keys()).unwrap()
     }
 
     fn read_rows(database: &RewritableDatabase) -> BTreeMap<Slice, Slice> {

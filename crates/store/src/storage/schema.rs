@@ -1,11 +1,14 @@
 //! Keys and values of the `records` keyspace, which is the replicated state besides the index.
 //!
+//! A report ID is [packed](super::packed_id), and the hash of an identifier is [keyed](super::search).
+//! Only the values are [encrypted](super::encryption).
+//!
 //! | key | value |
 //! |---|---|
 //! | `b`, build ID | one build of a shard |
 //! | `c`, build ID, token hash | the levels by day in that build, and the current ones |
 //! | `a` | the API tokens, once one has been created |
-//! | `d`, lane, due time, hash of an identifier | empty; `d` alone marks that every row `q` has such a key |
+//! | `d`, lane, due time, hash of an identifier | empty |
 //! | `e`, expiry time, report ID | empty |
 //! | `g` | [`Staging`](super::staging::Staging) |
 //! | `h`, report ID | the checksum of the content that the first amendment has replaced |
@@ -33,10 +36,11 @@ use serde::{Deserialize, Serialize};
 
 use super::expiry::CLOCK_TOLERANCE_MS;
 use super::look_ahead::LookAhead;
+use super::packed_id::{append_report_id, parse_report_id};
 use super::service_levels::{QueueProgress, ServiceProgress};
-use crate::codec::create_corruption_error;
+use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{LogId, LogPosition, StoredMembership};
-use crate::report::{ReportRecord, ReportState, StoredReport};
+use crate::report::{ReportRecord, ReportState, ReportWithoutId, StoredReport};
 
 pub(super) const SHARD_PREFIX: u8 = b'b';
 pub(super) const LEVEL_CHANGE_PREFIX: u8 = b'c';
@@ -101,7 +105,6 @@ impl Progress {
 }
 
 /// The value stored under a report ID.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Record<'a> {
     pub state: ReportState,
     pub report: Option<Cow<'a, StoredReport>>,
@@ -110,6 +113,25 @@ pub(crate) struct Record<'a> {
 }
 
 impl Record<'_> {
+    /// Omits the report's ID, which the key has.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let report = self.report.as_deref().map(ReportWithoutId);
+        encode(&(self.state, report, self.is_erased))
+    }
+
+    /// Also reads the records of earlier formats, which repeat `report_id`.
+    pub(crate) fn decode(bytes: &[u8], report_id: &str) -> io::Result<Record<'static>> {
+        let (state, mut report, is_erased): (_, Option<StoredReport>, _) = decode(bytes)?;
+        if let Some(report) = &mut report {
+            report_id.clone_into(&mut report.content.report_id);
+        }
+        Ok(Record {
+            state,
+            report: report.map(Cow::Owned),
+            is_erased,
+        })
+    }
+
     /// Creates the record of a retracted ID.
     pub(super) fn create_tombstone(is_erased: bool) -> Self {
         Self {
@@ -146,7 +168,10 @@ impl ExpiryEntry {
     pub(super) fn to_key(&self) -> Vec<u8> {
         // Flipping the sign bit makes negative times sort first.
         let time = (self.expires_at_ms ^ i64::MIN).to_be_bytes();
-        [&[EXPIRY_PREFIX][..], &time, self.report_id.as_bytes()].concat()
+        append_report_id(
+            &[&[EXPIRY_PREFIX][..], &time].concat(),
+            self.report_id.as_bytes(),
+        )
     }
 
     pub(super) fn from_key(key: &[u8]) -> io::Result<Self> {
@@ -163,20 +188,15 @@ impl ExpiryEntry {
 }
 
 pub(super) fn create_report_key(report_id: &str) -> Vec<u8> {
-    [&[REPORT_PREFIX], report_id.as_bytes()].concat()
+    append_report_id(&[REPORT_PREFIX], report_id.as_bytes())
 }
 
 pub(super) fn create_checksum_key(report_id: &str) -> Vec<u8> {
-    [b"h", report_id.as_bytes()].concat()
+    append_report_id(b"h", report_id.as_bytes())
 }
 
 pub(super) fn create_former_tokens_key(report_id: &str) -> Vec<u8> {
-    [RETOKENIZATION_KEY, report_id.as_bytes()].concat()
-}
-
-pub(super) fn parse_report_id(bytes: &[u8]) -> io::Result<String> {
-    String::from_utf8(bytes.to_vec())
-        .map_err(|_| create_corruption_error("a stored report ID is not UTF-8"))
+    append_report_id(RETOKENIZATION_KEY, report_id.as_bytes())
 }
 
 pub(super) fn create_tally_key(token: &Token) -> Vec<u8> {

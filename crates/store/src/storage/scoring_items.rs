@@ -8,9 +8,10 @@ use nilhaven_scoring::ReportedForm;
 use nilhaven_scoring::messages::{Item, MAX_REPORT_IDS};
 
 use super::engine::convert_error;
-use super::schema::{SEARCH_PREFIX, parse_report_id};
+use super::packed_id::parse_report_id;
+use super::schema::SEARCH_PREFIX;
 use super::scoring_queue::{AnswerOutcome, parse_key_field};
-use super::search::{create_search_key, hash_identifier};
+use super::search::create_search_key;
 use super::state::{RECORDS, State};
 use crate::report::{ReportState, StoredReport};
 use crate::rescoring::dispatcher::Job;
@@ -198,7 +199,7 @@ impl State {
             report_count += 1;
             let StoredReport { content, tokens } = &report;
             for (index, (identifier, token)) in content.identifiers.iter().zip(tokens).enumerate() {
-                if hash_identifier(identifier) == hash {
+                if self.hash_identifier(identifier) == hash {
                     let (_, report_ids, reported_values) = (identifiers.entry(*token))
                         .or_insert_with(|| (identifier.clone(), Vec::new(), BTreeMap::new()));
                     report_ids.push(content.report_id.clone());

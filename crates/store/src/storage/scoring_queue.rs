@@ -7,23 +7,18 @@ use std::collections::HashSet;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use fjall::Slice;
-use itertools::Itertools;
 use nilhaven_crypto::Token;
 use nilhaven_scoring::{Level, ScorerSettings};
 use serde::{Deserialize, Serialize};
 
 use super::engine::convert_error;
 use super::schema::{DUE_TIME_PREFIX, QUEUE_PREFIX};
-use super::search::hash_identifier;
 use super::state::{RECORDS, State};
 use super::transaction::Transaction;
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::report::StoredReport;
 use crate::rescoring::dispatcher::Job;
 use crate::rescoring::queue_row::{LANE_COUNT, Proposal, QueueRow, is_due};
-
-const MIGRATION_CHUNK_ROWS: usize = 10_000;
 
 /// The result of one identifier's call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,11 +70,11 @@ impl LaneStarts {
     }
 }
 
-fn create_row_key(hash: u64) -> Vec<u8> {
+pub(super) fn create_row_key(hash: u64) -> Vec<u8> {
     [&[QUEUE_PREFIX][..], &hash.to_be_bytes()].concat()
 }
 
-fn create_due_key(lane: u8, due_ms: u64, hash: u64) -> Vec<u8> {
+pub(super) fn create_due_key(lane: u8, due_ms: u64, hash: u64) -> Vec<u8> {
     [
         &[DUE_TIME_PREFIX, lane][..],
         &due_ms.to_be_bytes(),
@@ -111,7 +106,8 @@ impl Transaction<'_> {
             self.progress.get_position().index,
             self.unix_time_ms.unwrap_or(0),
         );
-        for hash in report.content.identifiers.iter().map(hash_identifier) {
+        for identifier in &report.content.identifiers {
+            let hash = self.state.hash_identifier(identifier);
             let stored = self.read_queue_row(hash)?;
             let mut row = stored.clone();
             row.handle_change(log_index, is_added, now_ms);
@@ -282,33 +278,5 @@ impl State {
             }
         }
         Ok(jobs)
-    }
-
-    /// Adds the due times to the rows of data directory versions 2 and 3. It writes a marker last, so
-    /// an interrupted conversion is repeated.
-    pub(super) fn index_queue_rows(&self) -> io::Result<()> {
-        if self.read_value::<()>(&[DUE_TIME_PREFIX])?.is_some() {
-            return Ok(());
-        }
-        let version = self.database.get_version()?;
-        let keys = version.keyspaces[RECORDS]
-            .prefix([QUEUE_PREFIX])
-            .map(|row| {
-                let (key, value) = row.into_inner().map_err(convert_error)?;
-                let row: QueueRow = decode(&value)?;
-                io::Result::Ok(create_due_key(
-                    row.get_lane(),
-                    row.get_due_ms(),
-                    parse_key_field(&key, 1)?,
-                ))
-            });
-        for keys in &keys
-            .chain([Ok(vec![DUE_TIME_PREFIX])])
-            .chunks(MIGRATION_CHUNK_ROWS)
-        {
-            let rows = keys.map_ok(|key| (RECORDS, key.into(), Some(Slice::empty())));
-            self.database.write_rows(rows.try_collect()?)?;
-        }
-        Ok(())
     }
 }

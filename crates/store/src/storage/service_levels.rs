@@ -7,7 +7,6 @@ use nilhaven_scoring::ScorerSettings;
 use serde::{Deserialize, Serialize};
 
 use super::schema::Progress;
-use super::search::hash_identifier;
 use super::transaction::Transaction;
 use crate::rescoring::queue_row::QueueRow;
 
@@ -153,7 +152,7 @@ impl Transaction<'_> {
         for (identifier, &token) in
             (report.iter()).flat_map(|report| report.content.identifiers.iter().zip(&report.tokens))
         {
-            if hash_identifier(identifier) == hash
+            if self.state.hash_identifier(identifier) == hash
                 && (is_unscored || self.read_service_level(token)? == Some(0))
             {
                 self.set_service_level(token, level)?;

@@ -8,12 +8,14 @@ use bytes::Bytes;
 use fjall::{Readable, Slice};
 use futures::future::BoxFuture;
 use itertools::Itertools;
+use nilhaven_crypto::storage::SearchKey;
 use nilhaven_index::SnapshotReceiver;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 use super::batch_sequence::SEQUENCE_PREFIX;
 use super::directory::DataDirectory;
+use super::encryption::Rows;
 use super::engine::convert_error;
 use super::rewritable::DatabaseVersion;
 use super::state::{INDEX_DIRECTORY, RECORDS, State, convert_index_error};
@@ -24,10 +26,12 @@ const CHUNK_BYTES: usize = 512 << 10;
 
 pub(crate) type Snapshot = openraft::alias::SnapshotOf<Types, SnapshotData>;
 
-/// A stream is any number of `Records`, then any number of `Index`, then one `End`.
-#[derive(Serialize, Deserialize)]
+/// A stream is one `Start`, then any number of `Records`, then any number of `Index`, then one `End`.
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Chunk {
-    /// Key and value pairs, back to back. Each field starts with its length, 4 bytes little-endian.
+    /// The sender's search hash of 0. Under another key the receiver would find no search row.
+    Start(u64),
+    /// Key and value pairs in plaintext, back to back. Each field starts with its length, 4 bytes little-endian.
     Records(Bytes),
     /// Part of the index's own snapshot stream.
     Index(Bytes),
@@ -80,8 +84,9 @@ impl SnapshotSource {
             state,
         } = self;
         let mut index = futures::executor::block_on(index)?;
-        let record_chunks = records
-            .range(&version.keyspaces[RECORDS], ..SEQUENCE_PREFIX)
+        let (start, keyspace) = (create_start(&state.search_key), &version.keyspaces[RECORDS]);
+        let record_chunks = keyspace
+            .decrypt_rows(records.range(&keyspace.raw, ..SEQUENCE_PREFIX))
             .batching(move |rows| {
                 // A superseded version or state is deleted when its last reference is dropped.
                 let _keep_open = (&version, &state);
@@ -93,14 +98,19 @@ impl SnapshotSource {
                 .map_err(convert_index_error)
                 .transpose()
         });
-        let chunks = record_chunks
+        let chunks = iter::once(Ok(start))
+            .chain(record_chunks)
             .chain(index_chunks.map_ok(|bytes| Chunk::Index(bytes.into())))
             .chain([Ok(Chunk::End)]);
         Ok(chunks.map_ok(|chunk| encode(&chunk).into()))
     }
 }
 
-fn encode_records(rows: &mut fjall::Iter) -> io::Result<Option<Chunk>> {
+fn create_start(key: &SearchKey) -> Chunk {
+    Chunk::Start(key.compute_hash(0))
+}
+
+fn encode_records(rows: &mut impl Rows) -> io::Result<Option<Chunk>> {
     let mut buffer = Vec::new();
     while buffer.len() < CHUNK_BYTES
         && let Some(row) = rows.next()
@@ -136,13 +146,18 @@ pub(crate) fn receive_state(
     let incoming = directory.create_incoming()?;
     // An undecodable chunk stays at the front, where it ends the records and fails the match below.
     let mut chunks = chunks.map(|chunk| decode::<Chunk>(&chunk).ok()).peekable();
+    if chunks.next().flatten() != Some(create_start(&directory.keys.derive_search_key())) {
+        return Err(io::Error::other(
+            "the snapshot is not from a node with this node's fingerprint key",
+        ));
+    }
     let records = iter::from_fn(|| {
         let Some(Chunk::Records(buffer)) = chunks.peek()? else {
             return None;
         };
         decode_records(buffer).inspect(|_| drop(chunks.next()))
     });
-    State::build_records(incoming.path(), records.flatten())?;
+    State::build_records(incoming.path(), &directory.keys, records.flatten())?;
 
     let mut receiver = SnapshotReceiver::open(incoming.path().join(INDEX_DIRECTORY))
         .map_err(convert_index_error)?;

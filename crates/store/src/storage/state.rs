@@ -14,20 +14,22 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use fjall::Slice;
 use futures::future::BoxFuture;
 use nilhaven_crypto::Token;
+use nilhaven_crypto::storage::{SearchKey, StorageKeys};
 use nilhaven_index::{Features, Index, IndexError};
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::batch_sequence::SEQUENCE_PREFIX;
-use super::engine::{convert_error, create_database, create_keyspace, sync_database};
+use super::engine::{convert_error, sync_database};
 use super::erasure::Erasure;
 use super::level_rules::LevelRules;
+use super::packed_id::parse_report_id;
 use super::read_ahead::{MIN_PARALLEL_ITEMS, create_helper};
-use super::rewritable::RewritableDatabase;
+use super::rewritable::{DatabaseVersion, RewritableDatabase};
 use super::schema::{
     API_TOKENS_KEY, ERASURE_KEY, PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key,
-    create_report_key, parse_report_id,
+    create_report_key,
 };
 use super::scoring_queue::LaneStarts;
 use super::shards::Shards;
@@ -41,6 +43,7 @@ use crate::report::ReportRecord;
 
 pub(super) const RECORDS_DIRECTORY: &str = "records";
 pub(super) const INDEX_DIRECTORY: &str = "index";
+pub(super) const STATE_KEYSPACES: &[&str] = &["records", "changes"];
 /// The indexes of the keyspaces.
 pub(super) const RECORDS: usize = 0;
 pub(super) const CHANGES: usize = 1;
@@ -102,6 +105,7 @@ impl Drop for DeferredRemoval {
 pub(crate) struct State {
     pub index: Index,
     pub timelines: Timelines,
+    pub(super) search_key: SearchKey,
     /// [`Progress::next_expiry_ms`], or `i64::MAX`. Lookups before that time need no timeline.
     pub(super) next_expiry_ms: AtomicI64,
     /// `None` until the levels are known.
@@ -136,9 +140,10 @@ pub(crate) struct State {
 
 impl State {
     /// Writes a state with nothing applied to `path`.
-    pub(super) fn build_empty(path: &Path) -> io::Result<()> {
+    pub(super) fn build_empty(path: &Path, keys: &StorageKeys) -> io::Result<()> {
         Self::build_records(
             path,
+            keys,
             [(PROGRESS_KEY.into(), encode(&Progress::default()).into())].into_iter(),
         )?;
         let index = Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?;
@@ -151,41 +156,38 @@ impl State {
     /// Writes the records of a new state to `path`, durably. `records` must be in ascending order.
     pub(super) fn build_records(
         path: &Path,
+        keys: &StorageKeys,
         records: impl Iterator<Item = (Slice, Slice)>,
     ) -> io::Result<()> {
-        let database = create_database(&path.join(RECORDS_DIRECTORY), 1 << 20)?;
-        let changes = create_keyspace(&database, "changes")?;
-        let keyspace = create_keyspace(&database, "records")?;
-        let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
-        let mut previous_key = Slice::empty();
-        for (key, value) in records {
-            if key <= previous_key || key.len() > usize::from(u16::MAX) {
-                return Err(io::Error::other(
-                    "record keys are not ascending, or are too long",
-                ));
-            }
+        let path = path.join(RECORDS_DIRECTORY);
+        let version = DatabaseVersion::create(&path, STATE_KEYSPACES, 1 << 20, keys)?;
+        let mut end_row = None;
+        version.keyspaces[RECORDS].ingest_rows(records.map(|(key, value)| {
             if key == PROGRESS_KEY {
                 let marker = encode_marker(decode::<Progress>(&value)?.applied);
-                let mut ingestion = changes.start_ingestion().map_err(convert_error)?;
-                ingestion.write(END_KEY, marker).map_err(convert_error)?;
-                ingestion.finish().map_err(convert_error)?;
+                end_row = Some(Ok((END_KEY.into(), marker.into())));
             }
-            previous_key = key.clone();
-            ingestion.write(key, value).map_err(convert_error)?;
-        }
-        ingestion.finish().map_err(convert_error)?;
-        sync_database(&database)
+            Ok((key, value))
+        }))?;
+        version.keyspaces[CHANGES].ingest_rows(end_row.into_iter())?;
+        sync_database(&version.database)
     }
 
-    pub(super) fn open(path: PathBuf, options: &StoreOptions) -> io::Result<(Self, Progress)> {
+    pub(super) fn open(
+        path: PathBuf,
+        options: &StoreOptions,
+        keys: &Arc<StorageKeys>,
+    ) -> io::Result<(Self, Progress)> {
         let database = RewritableDatabase::open(
             path.join(RECORDS_DIRECTORY),
-            &["records", "changes"],
+            STATE_KEYSPACES,
             options.cache_bytes,
+            keys.clone(),
         )?;
         let state = Self {
             index: Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?,
             timelines: Timelines::default(),
+            search_key: keys.derive_search_key(),
             next_expiry_ms: AtomicI64::default(),
             rules: ArcSwapOption::empty(),
             shards: Mutex::default(),
@@ -215,9 +217,6 @@ impl State {
             .read_value(PROGRESS_KEY)?
             .ok_or_else(|| create_corruption_error("the progress record is missing"))?;
         state.replay_changes(&progress)?;
-        if progress.service.unscored_count > 0 {
-            state.index_queue_rows()?;
-        }
         state.update_activation_deadline(&progress, true);
         (state.last_write_index).store(progress.get_position().index, Ordering::Release);
         state.load_timelines()?;
@@ -226,10 +225,7 @@ impl State {
         state.update_rules(&progress, &shards);
         (state.level_change_count).store(shards.change_count, Ordering::Relaxed);
         *state.shards.lock() = Some((shards, progress.clone()));
-        *state.erasure.lock() = match state.read_value(ERASURE_KEY)? {
-            Some(erasure) => erasure,
-            None => state.backfill_records()?,
-        };
+        *state.erasure.lock() = state.read_value(ERASURE_KEY)?.unwrap_or_default();
         Ok((state, progress))
     }
 
@@ -396,8 +392,13 @@ impl State {
         self.database.read_value(RECORDS, key)
     }
 
+    pub(super) fn read_record(&self, report_id: &str) -> io::Result<Option<Record<'static>>> {
+        let value = (self.database).read_row(RECORDS, &create_report_key(report_id))?;
+        (value.map(|value| Record::decode(&value, report_id))).transpose()
+    }
+
     pub(crate) fn read_report(&self, report_id: String) -> io::Result<Option<ReportRecord>> {
-        let record: Option<Record> = self.read_value(&create_report_key(&report_id))?;
+        let record = self.read_record(&report_id)?;
         Ok(record.map(|record| record.into_report_record(report_id)))
     }
 
@@ -416,7 +417,8 @@ impl State {
         let version = self.database.get_version()?;
         for row in version.keyspaces[RECORDS].range(range).take(limit) {
             let (key, value) = row.into_inner().map_err(convert_error)?;
-            page.push(decode::<Record>(&value)?.into_report_record(parse_report_id(&key[1..])?));
+            let report_id = parse_report_id(&key[1..])?;
+            page.push(Record::decode(&value, &report_id)?.into_report_record(report_id));
             page_bytes += value.len();
             if page_bytes >= max_bytes {
                 break;

@@ -29,7 +29,7 @@ use super::shards::Shards;
 use super::state::State;
 use super::tally::Tally;
 use crate::api_tokens::table::{TokenChange, TokenTable};
-use crate::codec::{create_corruption_error, decode, encode};
+use crate::codec::{create_corruption_error, encode};
 use crate::raft_types::{Command, Entry, Operation, Outcome, StoredMembership};
 use crate::recovery::history::get_history_number;
 use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
@@ -327,8 +327,9 @@ impl<'a> Transaction<'a> {
                 }
             });
         }
-        self.pending_rows
-            .extend(list_search_keys(report).map(|key| (key, Some(Vec::new()))));
+        self.pending_rows.extend(
+            list_search_keys(&self.state.search_key, report).map(|key| (key, Some(Vec::new()))),
+        );
         let initial_state = self.schedule_expiry(report);
         if initial_state == ReportState::Live {
             for (token, tally) in tallies.into_iter().flatten() {
@@ -366,8 +367,10 @@ impl<'a> Transaction<'a> {
     ) -> io::Result<Option<Record<'static>>> {
         let key = create_report_key(report_id);
         match self.pending_rows.get(&key) {
-            Some(value) => value.as_deref().map(decode).transpose(),
-            None => committed.map_or_else(|| self.state.read_value(&key), Ok),
+            Some(value) => (value.as_deref())
+                .map(|value| Record::decode(value, report_id))
+                .transpose(),
+            None => committed.map_or_else(|| self.state.read_record(report_id), Ok),
         }
     }
 
@@ -388,7 +391,7 @@ impl<'a> Transaction<'a> {
         }
         record.state = new_state;
         self.pending_rows
-            .insert(create_report_key(report_id), Some(encode(&record)));
+            .insert(create_report_key(report_id), Some(record.encode()));
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use arc_swap::ArcSwapOption;
 use fjall::Slice;
+use nilhaven_crypto::storage::StorageKeyId;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -50,7 +51,7 @@ impl DeferredWrite {
     }
 }
 
-/// Every method but [`Self::rewrite_files`] blocks.
+/// Every method but [`Self::rewrite_files`] and [`Self::get_storage_key`] blocks.
 pub(super) struct WriteBehindDatabase {
     database: Arc<RewritableDatabase>,
     /// The only write that can be incomplete. One that has failed is never replaced.
@@ -94,10 +95,19 @@ impl WriteBehindDatabase {
         keyspace: usize,
         key: &[u8],
     ) -> io::Result<Option<T>> {
+        let value = self.read_row(keyspace, key)?;
+        value.as_deref().map(decode).transpose()
+    }
+
+    pub(super) fn read_row(&self, keyspace: usize, key: &[u8]) -> io::Result<Option<Slice>> {
         match (self.latest.load().as_ref()).and_then(|write| write.find_row(keyspace, key)) {
-            Some(value) => value.as_deref().map(decode).transpose(),
-            None => self.database.read_value(keyspace, key),
+            Some(value) => Ok(value),
+            None => self.database.get_version().read_row(keyspace, key),
         }
+    }
+
+    pub(super) fn get_storage_key(&self) -> StorageKeyId {
+        self.database.get_storage_key()
     }
 
     /// Returns a version that has every earlier write.
@@ -148,14 +158,16 @@ mod tests {
     use super::*;
     use crate::codec::encode;
     use crate::storage::batch_sequence::SEQUENCE_PREFIX;
-    use crate::storage::engine::{create_database, create_keyspace};
+    use crate::test_data::create_keys;
 
     fn open_database(directory: &Path) -> WriteBehindDatabase {
         let path = directory.join("rows");
         if !path.exists() {
-            create_keyspace(&create_database(&path, 1 << 20).unwrap(), "rows").unwrap();
+            DatabaseVersion::create(&path, &["rows"], 1 << 20, &create_keys()).unwrap();
         }
-        WriteBehindDatabase::new(RewritableDatabase::open(path, &["rows"], 1 << 20).unwrap())
+        WriteBehindDatabase::new(
+            RewritableDatabase::open(path, &["rows"], 1 << 20, create_keys()).unwrap(),
+        )
     }
 
     fn create_rows(rows: &[(&str, Option<u8>)]) -> Vec<RowWrite> {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nilhaven_api::{Category, ValidReport};
-use nilhaven_crypto::Token;
+use nilhaven_crypto::storage::StorageKeys;
+use nilhaven_crypto::{FingerprintKey, Token};
 use nilhaven_identifier::{IdentifierType, normalize};
 use nilhaven_index::Features;
 use nilhaven_manifest::{MemberId, NodeId};
@@ -24,6 +25,10 @@ use tokio::time::{Instant, sleep};
 /// Only a failing test waits this long.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_NODE_COUNT: usize = 5;
+
+pub fn create_storage_keys() -> StorageKeys {
+    StorageKeys::new(FingerprintKey::from_bytes([1; 32]))
+}
 
 pub fn create_token(number: u64) -> Token {
     Token(std::array::from_fn({
@@ -127,6 +132,7 @@ pub struct Group {
     /// The size in the configuration of nodes that start from now on.
     pub size: usize,
     pub options: StoreOptions,
+    pub storage_keys: StorageKeys,
     /// What the nodes read as their member's witness. Reads wait while it is `None`.
     pub witness: watch::Sender<Option<Witness>>,
     pub history_settings: HistorySettings,
@@ -159,6 +165,7 @@ impl Group {
             .collect();
         Self {
             size,
+            storage_keys: create_storage_keys(),
             options: StoreOptions::default(),
             witness: watch::Sender::new(Some(Witness::default())),
             history_settings: HistorySettings::default(),
@@ -215,6 +222,7 @@ impl Group {
                 .collect(),
             listen: self.addresses[node],
             data_directory: self.get_data_directory(node),
+            storage_keys: self.storage_keys.clone(),
             runtime_directory: Some(self.directory.path().to_owned()),
             certificate_chain: certificates::parse_certificate_chain(&certificate.certificate_pem)
                 .unwrap(),

@@ -9,7 +9,9 @@ use nilhaven_store::{
     Filler, ReportState, RetractOutcome, Store, StoreError, StoredReport, build_initial_state,
 };
 
-use crate::harness::{Group, create_report, create_reports, look_up, save_with_retries};
+use crate::harness::{
+    Group, create_report, create_reports, create_storage_keys, look_up, save_with_retries,
+};
 
 #[tokio::test]
 async fn retried_report_counts_once_and_other_content_conflicts() {
@@ -207,14 +209,29 @@ async fn initial_state_behaves_like_saved_reports_and_reaches_an_empty_replica()
         count: 10_000,
     });
     // Node 2 is built separately, as on another machine. Node 0 starts empty.
-    build_initial_state(&[group.get_data_directory(1)], reports.clone(), filler).unwrap();
     build_initial_state(
-        &[group.get_data_directory(2), group.get_data_directory(3)],
+        &[group.get_data_directory(1)],
+        &create_storage_keys(),
         reports.clone(),
         filler,
     )
     .unwrap();
-    assert!(build_initial_state(&[group.get_data_directory(1)], reports, None).is_err());
+    build_initial_state(
+        &[group.get_data_directory(2), group.get_data_directory(3)],
+        &create_storage_keys(),
+        reports.clone(),
+        filler,
+    )
+    .unwrap();
+    assert!(
+        build_initial_state(
+            &[group.get_data_directory(1)],
+            &create_storage_keys(),
+            reports,
+            None
+        )
+        .is_err()
+    );
     group.start_all().await;
 
     for (node, store) in group.list_running() {

@@ -97,7 +97,7 @@ impl BenchDirectory {
             _ => {
                 remove_directory(&history_path)?;
                 let parameters = HistoryParameters::new(workload.seed, &workload.history);
-                build_stores(&parameters, &cluster.get_combined_key()?, &member_paths)?;
+                build_stores(&parameters, &cluster, &member_paths)?;
                 // Saved last, so that an interrupted build is not reused.
                 parameters.save(&history_path)?;
                 parameters

@@ -26,7 +26,7 @@ async fn open_default_storage(directory: &TempDir) -> Storage {
     open_storage(directory.path(), &options).await.unwrap()
 }
 
-async fn close_storage(storage: Storage) {
+pub(super) async fn close_storage(storage: Storage) {
     let log = std::sync::Arc::downgrade(&storage.log.database.rows);
     drop(storage);
     while log.strong_count() > 0 {
@@ -50,7 +50,7 @@ async fn create_directory(flushed_count: u8) -> TempDir {
             let log_version = storage.log.database.rows.get_version();
             for version in [log_version, state.database.get_version().unwrap()] {
                 for keyspace in &version.keyspaces {
-                    keyspace.rotate_memtable_and_wait().unwrap();
+                    keyspace.raw.rotate_memtable_and_wait().unwrap();
                 }
             }
         }

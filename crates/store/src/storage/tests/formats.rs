@@ -7,12 +7,12 @@ use std::path::Path;
 use bytes::Bytes;
 use nilhaven_crypto::Token;
 use nilhaven_scoring::ScorerSettings;
-use openraft::RaftLogReader;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
+use openraft::{RaftLogReader, RaftSnapshotBuilder};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
-use super::{apply_entries, open_storage};
+use super::{apply_entries, open_storage, open_with_keys};
 use crate::codec::{decode, encode};
 use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Operation, SnapshotMeta};
@@ -20,13 +20,14 @@ use crate::report::ReportState;
 use crate::storage::directory::DataDirectory;
 use crate::storage::migration::migrate_directory;
 use crate::storage::schema::{ExpiryEntry, Record};
-use crate::storage::search::hash_identifier;
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::shards::BUCKET_COUNT;
 use crate::storage::snapshot::{SnapshotData, receive_state};
 use crate::storage::state::RECORDS;
 use crate::storage::{Failure, Storage};
-use crate::test_data::{create_entry, create_report, mutate_bytes};
+use crate::test_data::{
+    create_entry, create_keys, create_plaintext_keys, create_report, hash_identifier, mutate_bytes,
+};
 
 /// A data directory that has logged and applied [`create_fixture_entries`], as a map from each
 /// relative path to the file's contents, or to `None` for a directory.
@@ -35,8 +36,11 @@ const DIRECTORY_FIXTURE: &[u8] =
 /// The same in version 2, for [`create_version_2_entries`].
 pub(super) const VERSION_2_FIXTURE: &[u8] =
     include_bytes!("../../../tests/fixtures/data-directory-v2.postcard");
-/// The chunks of a snapshot of that directory.
-const SNAPSHOT_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/snapshot-v2.postcard");
+/// The chunks of a snapshot of that directory, once it is converted. `UPDATE_FIXTURES=1` rewrites it.
+const SNAPSHOT_FIXTURE_PATH: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/tests/fixtures/snapshot-v3.postcard"
+);
 /// A data directory, packed in the same way, whose only entry has opened the fresh window.
 const FRESH_WINDOW_FIXTURE: &[u8] =
     include_bytes!("../../../tests/fixtures/fresh-window-v1.postcard");
@@ -81,7 +85,8 @@ fn create_version_2_entries() -> Vec<Entry> {
         Operation::ApplyServiceReply(ServiceReply {
             read_index: 2,
             levels: vec![(hash_identifier(identifier), vec![(Token([2; 16]), 4)])],
-            swept_hash: Some(6),
+            // The stored entry has 6, a position in the order of the unkeyed hashes.
+            swept_hash: None,
         }),
         Operation::Save(create_report("case-4", &[4])),
         Operation::Retract {
@@ -113,7 +118,7 @@ async fn assert_version_2_state(storage: &mut Storage) {
             .service_level(),
         4
     );
-    assert_eq!(current.progress.service.sweep, Some((2, 7)));
+    assert_eq!(current.progress.service.sweep, Some((2, 0)));
     assert_eq!(
         current
             .state
@@ -221,11 +226,12 @@ async fn version_2_data_directory_opens() {
 
 #[tokio::test]
 async fn migration_resumes_after_a_crash_at_any_step() {
-    for step_count in 1..=5 {
+    let fixtures = [(DIRECTORY_FIXTURE, 2), (VERSION_2_FIXTURE, 3)];
+    for ((fixture, entry_count), step_count) in itertools::iproduct!(fixtures, 1..=5) {
         let (converted, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-        unpack_directory(converted.path());
-        migrate_directory(&DataDirectory::open(converted.path()).unwrap()).unwrap();
-        unpack_directory(directory.path());
+        unpack_fixture(fixture, converted.path());
+        migrate_directory(&DataDirectory::open(converted.path(), create_keys()).unwrap()).unwrap();
+        unpack_fixture(fixture, directory.path());
         let get_path = |name| directory.path().join(name);
         let take_converted =
             |source, name| fs::rename(converted.path().join(source), get_path(name));
@@ -242,7 +248,10 @@ async fn migration_resumes_after_a_crash_at_any_step() {
         let mut storage = open_storage(directory.path(), &StoreOptions::default())
             .await
             .unwrap();
-        assert_eq!(storage.log.try_get_log_entries(..).await.unwrap().len(), 2);
+        assert_eq!(
+            storage.log.try_get_log_entries(..).await.unwrap().len(),
+            entry_count
+        );
         assert_fixture_state(&mut storage).await;
         assert!(!get_path("migrated").exists() && !get_path("state-0").exists());
     }
@@ -260,12 +269,28 @@ async fn version_1_fresh_window_is_dropped() {
     assert_eq!(encode(&entries), encode(&vec![expected]));
 }
 
+async fn write_snapshot_fixture() {
+    let directory = TempDir::new().unwrap();
+    unpack_fixture(VERSION_2_FIXTURE, directory.path());
+    let options = StoreOptions::default();
+    let mut storage = open_storage(directory.path(), &options).await.unwrap();
+    let SnapshotData::Local(source) = storage.machine.build_snapshot().await.unwrap().snapshot
+    else {
+        panic!("a built snapshot is local");
+    };
+    let chunks = Vec::from_iter(source.encode_chunks().unwrap().map(Result::unwrap));
+    fs::write(SNAPSHOT_FIXTURE_PATH, encode(&chunks)).unwrap();
+}
+
 #[tokio::test]
-async fn version_2_snapshot_installs() {
+async fn version_3_snapshot_installs() {
+    if std::env::var_os("UPDATE_FIXTURES").is_some() {
+        write_snapshot_fixture().await;
+    }
     let (staging, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-    let chunks: Vec<Bytes> = decode(SNAPSHOT_FIXTURE).unwrap();
+    let chunks: Vec<Bytes> = decode(&fs::read(SNAPSHOT_FIXTURE_PATH).unwrap()).unwrap();
     let incoming = receive_state(
-        &DataDirectory::open(staging.path()).unwrap(),
+        &DataDirectory::open(staging.path(), create_keys()).unwrap(),
         chunks.into_iter(),
     )
     .unwrap();
@@ -296,7 +321,8 @@ async fn content_that_version_1_retracted_leaves_the_files() {
     for name in ["log", "state-0"] {
         assert!(contains_text(&directory.path().join(name), "device-3"));
     }
-    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+    let options = StoreOptions::default();
+    let mut storage = open_with_keys(directory.path(), &options, create_plaintext_keys())
         .await
         .unwrap();
     let current = storage.machine.get_current();
@@ -317,14 +343,21 @@ async fn content_that_version_1_retracted_leaves_the_files() {
 #[test]
 fn incomplete_or_malformed_snapshot_is_refused_and_leaves_no_files() {
     let path = TempDir::new().unwrap();
-    let directory = DataDirectory::open(path.path()).unwrap();
-    let chunks: Vec<Bytes> = decode(SNAPSHOT_FIXTURE).unwrap();
+    let directory = DataDirectory::open(path.path(), create_keys()).unwrap();
+    let chunks: Vec<Bytes> = decode(&fs::read(SNAPSHOT_FIXTURE_PATH).unwrap()).unwrap();
     for position in 0..chunks.len() {
         let mut truncated_chunk = chunks.clone();
         truncated_chunk[position].truncate(chunks[position].len() - 1);
         let mut repeated_chunk = chunks.clone();
         repeated_chunk.insert(position, chunks[0].clone());
-        for stream in [chunks[..position].to_vec(), truncated_chunk, repeated_chunk] {
+        let mut repeated_records = chunks.clone();
+        repeated_records.insert(position, chunks[1].clone());
+        for stream in [
+            chunks[..position].to_vec(),
+            truncated_chunk,
+            repeated_chunk,
+            repeated_records,
+        ] {
             assert!(
                 receive_state(&directory, stream.into_iter()).is_err(),
                 "position {position}"
@@ -438,6 +471,7 @@ async fn records_that_are_ahead_of_a_corrupt_journal_are_refused() {
         .unwrap();
     let state = storage.machine.get_current().state;
     state.database.get_version().unwrap().keyspaces[RECORDS]
+        .raw
         .rotate_memtable_and_wait()
         .unwrap();
 
@@ -457,11 +491,12 @@ async fn records_that_are_ahead_of_a_corrupt_journal_are_refused() {
 }
 
 fn encode_sample_record() -> Vec<u8> {
-    encode(&Record {
+    let record = Record {
         state: ReportState::Live,
         is_erased: false,
         report: Some(std::borrow::Cow::Owned(create_report("case-1", &[1, 2]))),
-    })
+    };
+    record.encode()
 }
 
 proptest! {

@@ -12,7 +12,7 @@ use crate::raft_types::{Entry, Outcome};
 use crate::storage::batch_sequence::SEQUENCE_PREFIX;
 use crate::storage::state::{RECORDS, State};
 use crate::storage::transaction::Transaction;
-use crate::test_data::create_entry;
+use crate::test_data::{create_entry, create_keys};
 
 const ENTRY_OPERATIONS: usize = 20;
 const LARGE_TRANSACTION_ENTRIES: usize = 25;
@@ -28,8 +28,15 @@ struct AppliedResult {
 /// There is no runtime, so each transaction starts while the previous one's rows are still deferred.
 fn apply_and_reopen(entries: &[Entry], transaction_entries: usize) -> AppliedResult {
     let directory = TempDir::new().unwrap();
-    let open_state = || State::open(directory.path().to_owned(), &StoreOptions::default()).unwrap();
-    State::build_empty(directory.path()).unwrap();
+    let open_state = || {
+        State::open(
+            directory.path().to_owned(),
+            &StoreOptions::default(),
+            &create_keys(),
+        )
+        .unwrap()
+    };
+    State::build_empty(directory.path(), &create_keys()).unwrap();
     let (state, mut progress) = open_state();
     let mut outcomes = Vec::new();
     for chunk in entries.chunks(transaction_entries) {

@@ -5,6 +5,8 @@ mod apply_batches;
 mod coming_days;
 mod disk_faults;
 mod disputes;
+mod encryption;
+mod erasure;
 mod formats;
 mod large_transactions;
 mod reference;
@@ -17,6 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nilhaven_crypto::storage::StorageKeys;
 use openraft::StorageError;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
@@ -28,11 +31,19 @@ use super::machine::StateMachine;
 use super::{DiskExecutor, Failure, Storage};
 use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Operation, RaftId, Types, create_log_id};
-use crate::test_data::{create_entry, create_report};
+use crate::test_data::{create_entry, create_keys, create_report};
 
 async fn open_storage(path: &Path, options: &StoreOptions) -> io::Result<Storage> {
+    open_with_keys(path, options, create_keys()).await
+}
+
+async fn open_with_keys(
+    path: &Path,
+    options: &StoreOptions,
+    keys: Arc<StorageKeys>,
+) -> io::Result<Storage> {
     Storage::open(
-        Arc::new(DataDirectory::open(path)?),
+        Arc::new(DataDirectory::open(path, keys)?),
         options,
         DiskExecutor::default(),
     )
@@ -138,7 +149,7 @@ async fn panic_of_a_disk_operation_is_not_taken_for_a_disk_error() {
 fn new_data_directory_is_private() {
     let parent = TempDir::new().unwrap();
     let path = parent.path().join("data");
-    DataDirectory::open(&path).unwrap();
+    DataDirectory::open(&path, create_keys()).unwrap();
     assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700);
 }
 
@@ -153,7 +164,8 @@ async fn existing_data_directory_and_its_databases_become_private() {
     open_storage(directory.path(), &StoreOptions::default())
         .await
         .unwrap();
-    let modes = paths.map(|path| path.metadata().unwrap().mode() & 0o777);
+    let converted = ["", "log", "state-1/records"].map(|name| directory.path().join(name));
+    let modes = converted.map(|path| path.metadata().unwrap().mode() & 0o777);
     assert_eq!(modes, [0o700; 3]);
 }
 

@@ -13,16 +13,15 @@ use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Operation};
 use crate::storage::schema::create_former_tokens_key;
 use crate::storage::scoring_items::ScoringBatch;
-use crate::storage::search::hash_identifier;
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::state::State;
-use crate::test_data::{create_entry, create_report};
+use crate::test_data::{create_entry, create_report, hash_identifier};
 
 /// A data directory that has logged and applied [`create_fixture_entries`].
 const FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/data-directory-v3.postcard");
 const FORMER_TOKEN: Token = Token([9; 16]);
 
-fn create_reply(read_index: u64, levels: &[(u8, u8)], swept_hash: u64) -> Operation {
+fn create_reply(read_index: u64, levels: &[(u8, u8)], swept_hash: Option<u64>) -> Operation {
     let convert_level = |&(number, level): &(u8, u8)| {
         let report = create_report("probe", &[number]);
         (
@@ -33,7 +32,7 @@ fn create_reply(read_index: u64, levels: &[(u8, u8)], swept_hash: u64) -> Operat
     Operation::ApplyServiceReply(ServiceReply {
         read_index,
         levels: levels.iter().map(convert_level).collect(),
-        swept_hash: Some(swept_hash),
+        swept_hash,
     })
 }
 
@@ -58,7 +57,8 @@ fn create_fixture_entries() -> Vec<Entry> {
             Operation::SetScorer(ScorerSettings::ServiceWithFloor),
             Operation::Retokenize(create_report("case-1", &[1])),
         ],
-        vec![create_reply(2, &[(1, 3), (2, 2)], 5)],
+        // The stored entry has 5, a position in the order of the unkeyed hashes.
+        vec![create_reply(2, &[(1, 3), (2, 2)], None)],
         vec![save("case-3", 2), save("case-4", 2)],
     ];
     (0..)
@@ -97,7 +97,7 @@ async fn version_3_data_directory_opens() {
     assert_eq!(former_tokens, [FORMER_TOKEN]);
     assert_eq!(state.read_retokenization_time().unwrap(), Some(7));
 
-    let finish_sweep = create_entry(5, Some(8), vec![create_reply(4, &[], u64::MAX)]);
+    let finish_sweep = create_entry(5, Some(8), vec![create_reply(4, &[], Some(u64::MAX))]);
     apply_entries(&mut storage.machine, vec![finish_sweep])
         .await
         .unwrap();

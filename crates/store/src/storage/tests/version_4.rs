@@ -18,8 +18,7 @@ use crate::raft_types::{Entry, Operation};
 use crate::report::StoredReport;
 use crate::rescoring::queue_row::FAILING_LANE;
 use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
-use crate::storage::search::hash_identifier;
-use crate::test_data::{create_entry, create_report};
+use crate::test_data::{create_entry, create_report, hash_identifier};
 
 /// A data directory that has logged and applied [`create_fixture_entries`]. `UPDATE_FIXTURES=1` rewrites it.
 const FIXTURE_PATH: &str = concat!(
@@ -80,7 +79,11 @@ fn create_fixture_entries() -> Vec<Entry> {
     (0..).zip(operations).map(create_one).collect()
 }
 
-fn pack_directory(root: &Path, path: &Path, files: &mut BTreeMap<String, Option<Vec<u8>>>) {
+pub(super) fn pack_directory(
+    root: &Path,
+    path: &Path,
+    files: &mut BTreeMap<String, Option<Vec<u8>>>,
+) {
     for entry in fs::read_dir(path).unwrap() {
         let path = entry.unwrap().path();
         let name = path.strip_prefix(root).unwrap().display().to_string();
