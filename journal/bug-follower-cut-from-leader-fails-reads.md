@@ -10,3 +10,5 @@ It failed `/readyz` and still gave verdicts, and the other four served.
 **Not fixed.** No fix was attempted. It needs a new message that relays requests through a sibling, or a handover whenever another node reaches more siblings.
 
 **Test.** `follower_cut_from_leader_fails_reads` in `tests/known_issues` is expected to fail.
+
+**Later fixed** by [forwarding through a sibling](store-forwarding.md); the test now must pass.

@@ -1,4 +1,4 @@
-# Saves fail while no store node reaches both its siblings and the aggregators (open)
+# Saves fail while no store node reaches both its siblings and the aggregators
 
 **Found by** an independent tester, a model.
 
@@ -14,3 +14,5 @@
 | Forward store frames through the middle node. | It would work. But recovery, admission and the checks of a sibling's release all take a link for an authenticated connection with a negotiated protocol, so it needs a new version of that protocol. |
 
 **Test.** `known_issue_saves_fail_while_the_only_node_with_all_siblings_lacks_the_relays`, which is expected to fail.
+
+**Later fixed** by [forwarding through a sibling](store-forwarding.md); the test now must pass.

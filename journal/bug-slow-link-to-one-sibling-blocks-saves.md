@@ -12,3 +12,5 @@ The leader thus has full fitness, and looks for no successor.
 No data is lost.
 
 **Test.** `slow_link_to_one_sibling_blocks_saves` in `tests/known_issues` is expected to fail.
+
+**Later fixed** by [forwarding through a sibling](store-forwarding.md); the test now must pass.

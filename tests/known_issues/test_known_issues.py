@@ -39,9 +39,6 @@ REPRODUCTIONS = [
     # The longest scripts start first.
     expect_failure("near_coordinator_misses_deadline", is_race=True),
     expect_failure("expired_report_of_covered_member"),
-    # An election under load ends the next two faults, and routing decides the third.
-    expect_failure("slow_link_to_one_sibling_blocks_saves", is_race=True),
-    expect_failure("follower_cut_from_leader_fails_reads", is_race=True),
     # The spent budget depends on which batches overlap.
     expect_failure("repeated_identifiers_pass_budget_check", is_race=True),
     expect_failure("rolling_restart_omits_members", is_race=True),
@@ -54,6 +51,8 @@ REPRODUCTIONS = [
     expect_failure("maintenance_advice_reserves_nothing"),
     expect_failure("paused_gateway_answers_late"),
     # These bugs are fixed, so their promises must hold.
+    pytest.param("slow_link_to_one_sibling_blocks_saves"),
+    pytest.param("follower_cut_from_leader_fails_reads"),
     pytest.param("holders_with_unconfirmed_time"),
     pytest.param("first_start_with_clocks_ahead"),
     pytest.param("isolated_node_accepts_revoked_token"),

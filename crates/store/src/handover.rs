@@ -45,9 +45,6 @@ pub(crate) struct Fitness {
     pub has_working_disk: bool,
     /// Without this, no write is acknowledged.
     pub can_publish: bool,
-    /// Without this, no write is acknowledged either.
-    #[serde(skip)]
-    pub reaches_required_copies: bool,
     /// Without this, no report expires.
     pub knows_time: bool,
     /// False if the member uses a scoring service and the node has none, so it requests no sweep.
@@ -61,7 +58,6 @@ impl Fitness {
     const FULL: Self = Self {
         has_working_disk: true,
         can_publish: true,
-        reaches_required_copies: true,
         knows_time: true,
         can_sweep: true,
         has_fast_quorum: true,
@@ -73,7 +69,6 @@ impl Fitness {
         Self {
             has_working_disk: !replica.storage.disk.writes.is_stalled(),
             can_publish: node.can_give_levels() && node.has_relay_majority(),
-            reaches_required_copies: node.reaches_required_copies(),
             knows_time: node.get_unix_time_ms().is_some(),
             can_sweep: node.scoring_service.is_some()
                 || !machine.inspect_progress(|progress| progress.uses_service()),
@@ -84,7 +79,6 @@ impl Fitness {
 
     fn with_links(self, links: LinkReport, max_round_trip_ms: u64) -> Self {
         Self {
-            reaches_required_copies: links.reaches_required_copies,
             has_fast_quorum: links.quorum_round_trip_ms <= max_round_trip_ms,
             ..self
         }

@@ -15,8 +15,6 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LinkReport {
-    /// See [`Node::reaches_required_copies`].
-    pub reaches_required_copies: bool,
     /// The time until a majority of the group has responded, or else [`MAX_ROUND_TRIP`].
     pub quorum_round_trip_ms: u64,
 }
@@ -32,7 +30,6 @@ impl LinkReport {
         let last_response = responses.skip(node.group.len() / 2).next().await;
         let round_trip = last_response.map_or(MAX_ROUND_TRIP, |_| started_at.elapsed());
         Self {
-            reaches_required_copies: node.reaches_required_copies(),
             quorum_round_trip_ms: round_trip.as_millis() as u64,
         }
     }

@@ -164,10 +164,7 @@ impl Store {
         spawn_task(&node, |node| async move {
             supervise_node(&node, control_receiver).await
         });
-        spawn_task(
-            &node,
-            |node| async move { node.links.run_keep_alive().await },
-        );
+        spawn_task(&node, |node| async move { node.links.run_routing().await });
         spawn_task(&node, |node| async move { exchange_tokens(&node).await });
         spawn_task(&node, |node| async move { write_known_tags(&node).await });
         spawn_task(&node, |node| async move { run_coordinator(&node).await });

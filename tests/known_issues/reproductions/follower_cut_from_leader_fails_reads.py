@@ -1,4 +1,4 @@
-"""A follower that is cut only from the leader fails its reads, although it reaches three siblings.
+"""A follower that is cut only from the leader must serve reads through another sibling.
 
 In the control, it is cut from another follower.
 """

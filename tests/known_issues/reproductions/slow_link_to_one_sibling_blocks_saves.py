@@ -1,6 +1,6 @@
-"""A leader of three nodes keeps its role although its link to one follower is too slow for saves.
+"""Saves must succeed although the link between a leader and one of two followers is too slow.
 
-The other follower has fast links to both. In the control, a cut link causes a handover.
+The other follower has fast links to both. In the control, the link is cut.
 """
 
 import time
@@ -37,7 +37,7 @@ def find_violation(consortium):
         time.sleep(0.2)
     is_leader_unchanged = is_leader(leader)
     print(f"{statuses.count(503)} of {len(statuses)} saves got 503; {is_leader_unchanged=}")
-    if is_leader_unchanged and statuses.count(503) > len(statuses) / 2:
+    if statuses.count(503) > len(statuses) / 2:
         return f"most saves get 503, from {HANDOVER_TIMEOUT_S} s after one link became slow"
 
 

@@ -10,15 +10,18 @@ use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Handler, Trust};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::messages::{Frame, PROTOCOL, Reply, Request};
+use super::routes::Routes;
 use crate::codec::{decode, encode};
 use crate::config::StoreConfig;
 use crate::error::{StoreError, Unavailability};
 
 const MAX_QUEUED_REQUESTS: usize = 256;
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_QUEUED_FRAMES: usize = 1024;
+const PING_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A request that awaits [`Links::send_reply`].
@@ -28,16 +31,32 @@ pub(crate) struct IncomingRequest {
     pub request: Request,
 }
 
-/// Sorts incoming frames into responses to pending calls and new requests.
+/// A call that awaits its response.
+struct Caller {
+    /// The sibling that took the request.
+    hop: u8,
+    reply: oneshot::Sender<Reply>,
+}
+
+/// Sorts incoming frames into responses to pending calls, new requests, and frames to send on.
 struct Router {
     member: MemberId,
+    local: u8,
     peers: BTreeSet<u8>,
-    connected: Mutex<BTreeSet<u8>>,
-    pending_calls: Mutex<HashMap<(u8, u64), oneshot::Sender<Reply>>>,
+    started_at: Instant,
+    routes: Mutex<Routes>,
+    link_changes: Notify,
+    pending_calls: Mutex<HashMap<(u8, u64), Caller>>,
     requests: mpsc::Sender<IncomingRequest>,
+    /// Pongs and forwarded frames, each with its receiver.
+    outgoing_frames: mpsc::Sender<(u8, Frame)>,
 }
 
 impl Router {
+    fn read_clock_ms(&self) -> u64 {
+        self.started_at.elapsed().as_millis() as u64
+    }
+
     fn find_peer(&self, node_id: NodeId) -> Option<u8> {
         match node_id {
             NodeId::Member { member, node }
@@ -63,7 +82,52 @@ impl Router {
     fn complete_call(&self, peer: u8, call_id: u64, reply: Reply) {
         if let Some(caller) = self.pending_calls.lock().remove(&(peer, call_id)) {
             // The caller may have timed out.
-            let _ = caller.send(reply);
+            let _ = caller.reply.send(reply);
+        }
+    }
+
+    /// Applies `change`, and fails the calls whose path it ends.
+    fn change_routes(&self, change: impl FnOnce(&mut Routes)) {
+        let mut routes = self.routes.lock();
+        change(&mut routes);
+        self.pending_calls.lock().retain(|&(callee, _), caller| {
+            callee == self.local || routes.has_path(callee, caller.hop)
+        });
+    }
+
+    /// When a queue is full, the frame is dropped. Its caller times out and retries.
+    fn handle_frame(&self, peer: u8, frame: &[u8], is_forwarded: bool) {
+        let queue_frame = |receiver, frame| drop(self.outgoing_frames.try_send((receiver, frame)));
+        match decode(frame) {
+            Ok(Frame::Request { call_id, request }) => {
+                drop(self.requests.try_send(IncomingRequest {
+                    sender: peer,
+                    call_id,
+                    request,
+                }))
+            }
+            Ok(Frame::Response { call_id, reply }) => self.complete_call(peer, call_id, reply),
+            Ok(_) if is_forwarded => {}
+            Ok(Frame::Ping {
+                sent_at_ms,
+                round_trips_ms,
+            }) => {
+                self.change_routes(|routes| routes.observe_ping(peer, round_trips_ms));
+                queue_frame(peer, Frame::Pong { sent_at_ms });
+            }
+            Ok(Frame::Pong { sent_at_ms }) => {
+                (self.routes.lock()).observe_pong(peer, sent_at_ms, self.read_clock_ms());
+            }
+            Ok(Frame::Forward { target, frame }) => {
+                let origin = peer;
+                queue_frame(target, Frame::Forwarded { origin, frame });
+            }
+            Ok(Frame::Forwarded { origin, frame }) => {
+                if self.peers.contains(&origin) {
+                    self.handle_frame(origin, &frame, true);
+                }
+            }
+            Err(error) => tracing::warn!(peer, %error, "dropping a malformed store frame"),
         }
     }
 }
@@ -76,29 +140,11 @@ impl Handler for Router {
             return;
         };
         match event {
-            Event::Connected(_) => {
-                self.connected.lock().insert(peer);
-            }
-            Event::Disconnected(_) => {
-                self.connected.lock().remove(&peer);
-                self.pending_calls
-                    .lock()
-                    .retain(|&(callee, _), _| callee != peer);
-            }
-            Event::Frame(_, frame) => match decode(&frame) {
-                Ok(Frame::KeepAlive) => {}
-                // When the queue is full, the caller times out and retries.
-                Ok(Frame::Request { call_id, request }) => {
-                    drop(self.requests.try_send(IncomingRequest {
-                        sender: peer,
-                        call_id,
-                        request,
-                    }))
-                }
-                Ok(Frame::Response { call_id, reply }) => self.complete_call(peer, call_id, reply),
-                Err(error) => tracing::warn!(peer, %error, "dropping a malformed store frame"),
-            },
+            Event::Connected(_) => self.change_routes(|routes| routes.add_link(peer)),
+            Event::Disconnected(_) => self.change_routes(|routes| routes.remove_link(peer)),
+            Event::Frame(_, frame) => return self.handle_frame(peer, &frame, false),
         }
+        self.link_changes.notify_one();
     }
 }
 
@@ -117,6 +163,7 @@ pub(crate) struct Links {
     pub endpoint: Endpoint,
     router: Arc<Router>,
     next_call_id: AtomicU64,
+    outgoing_frames: tokio::sync::Mutex<mpsc::Receiver<(u8, Frame)>>,
 }
 
 impl Links {
@@ -127,6 +174,7 @@ impl Links {
         local: u8,
     ) -> Result<(Self, mpsc::Receiver<IncomingRequest>), StoreError> {
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (frame_sender, outgoing_frames) = mpsc::channel(MAX_QUEUED_FRAMES);
         let peers = config
             .peers
             .iter()
@@ -135,10 +183,14 @@ impl Links {
             .collect();
         let router = Arc::new(Router {
             member,
+            local,
             peers,
-            connected: Mutex::default(),
+            started_at: Instant::now(),
+            routes: Mutex::default(),
+            link_changes: Notify::new(),
             pending_calls: Mutex::default(),
             requests,
+            outgoing_frames: frame_sender,
         });
         let endpoint_config = EndpointConfig {
             local: config.local,
@@ -166,6 +218,7 @@ impl Links {
                 endpoint,
                 router,
                 next_call_id,
+                outgoing_frames: outgoing_frames.into(),
             },
             receiver,
         ))
@@ -175,8 +228,9 @@ impl Links {
         self.endpoint.set_trust(self.router.restrict_trust(trust));
     }
 
+    /// Returns the siblings that this node reaches, directly or through another one.
     pub(crate) fn list_connected_peers(&self) -> BTreeSet<u8> {
-        self.router.connected.lock().clone()
+        self.router.routes.lock().list_reachable(&self.router.peers)
     }
 
     /// Sends `request` to `node`, which may be the local node, and waits for the response.
@@ -187,11 +241,15 @@ impl Links {
         timeout: Duration,
     ) -> Result<T, Unavailability> {
         let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let (caller, reply) = oneshot::channel();
-        self.router
-            .pending_calls
-            .lock()
-            .insert((node, call_id), caller);
+        let (sender, reply) = oneshot::channel();
+        let hop = match node == self.local {
+            true => node,
+            false => self
+                .find_next_hop(node)
+                .ok_or(Unavailability::Disconnected)?,
+        };
+        let caller = Caller { hop, reply: sender };
+        (self.router.pending_calls.lock()).insert((node, call_id), caller);
         let _pending = PendingCall(&self.router, (node, call_id));
         if node == self.local {
             let incoming = IncomingRequest {
@@ -203,7 +261,7 @@ impl Links {
                 .requests
                 .try_send(incoming)
                 .map_err(|_| Unavailability::Overloaded)?;
-        } else if !self.send_frame(node, &Frame::Request { call_id, request }) {
+        } else if !self.send_through(hop, node, &Frame::Request { call_id, request }) {
             return Err(Unavailability::Disconnected);
         }
         let reply = tokio::time::timeout(timeout, reply)
@@ -216,18 +274,48 @@ impl Links {
     pub(crate) fn send_reply(&self, node: u8, call_id: u64, reply: Reply) {
         if node == self.local {
             self.router.complete_call(node, call_id, reply);
-        } else {
-            self.send_frame(node, &Frame::Response { call_id, reply });
+        } else if let Some(hop) = self.find_next_hop(node) {
+            self.send_through(hop, node, &Frame::Response { call_id, reply });
         }
     }
 
-    pub(crate) async fn run_keep_alive(&self) {
+    /// Forwards frames, and pings every link periodically and whenever one connects or disconnects.
+    pub(crate) async fn run_routing(&self) {
+        let mut outgoing_frames = self.outgoing_frames.lock().await;
+        let mut next_ping_at = Instant::now();
         loop {
-            for peer in self.list_connected_peers() {
-                self.send_frame(peer, &Frame::KeepAlive);
+            tokio::select! {
+                Some((peer, frame)) = outgoing_frames.recv() => {
+                    self.send_frame(peer, &frame);
+                    continue;
+                }
+                () = self.router.link_changes.notified() => {}
+                () = tokio::time::sleep_until(next_ping_at) => {}
             }
-            tokio::time::sleep(KEEP_ALIVE_INTERVAL).await;
+            next_ping_at = Instant::now() + PING_INTERVAL;
+            let sent_at_ms = self.router.read_clock_ms();
+            let round_trips_ms = self.router.routes.lock().start_pings(sent_at_ms);
+            let peers = Vec::from_iter(round_trips_ms.keys().copied());
+            let ping = Frame::Ping {
+                sent_at_ms,
+                round_trips_ms,
+            };
+            for peer in peers {
+                self.send_frame(peer, &ping);
+            }
         }
+    }
+
+    fn find_next_hop(&self, peer: u8) -> Option<u8> {
+        (self.router.routes.lock()).find_next_hop(peer, self.router.read_clock_ms())
+    }
+
+    fn send_through(&self, hop: u8, target: u8, frame: &Frame) -> bool {
+        if hop == target {
+            return self.send_frame(target, frame);
+        }
+        let frame = encode(frame).into();
+        self.send_frame(hop, &Frame::Forward { target, frame })
     }
 
     fn send_frame(&self, node: u8, frame: &Frame) -> bool {

@@ -1,5 +1,6 @@
 //! The wire format between store nodes. [`PROTOCOL`] carries its version.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,8 +21,11 @@ pub(crate) type Reply = Result<Bytes, Unavailability>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {
-    /// Keeps the link between two followers from timing out.
-    KeepAlive,
+    /// Measures a link, keeps it from timing out, and lists the sender's links.
+    Ping {
+        sent_at_ms: u64,
+        round_trips_ms: BTreeMap<u8, u64>,
+    },
     Request {
         call_id: u64,
         request: Request,
@@ -29,6 +33,19 @@ pub(crate) enum Frame {
     Response {
         call_id: u64,
         reply: Reply,
+    },
+    Pong {
+        sent_at_ms: u64,
+    },
+    /// Asks the receiver to pass an encoded request or response over its own link to `target`.
+    Forward {
+        target: u8,
+        frame: Bytes,
+    },
+    /// What `origin` has asked the sender to forward.
+    Forwarded {
+        origin: u8,
+        frame: Bytes,
     },
 }
 

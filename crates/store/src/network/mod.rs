@@ -3,6 +3,7 @@
 pub(crate) mod links;
 pub(crate) mod messages;
 pub(crate) mod raft_client;
+mod routes;
 pub(crate) mod service;
 #[cfg(test)]
 mod tests;

@@ -164,7 +164,21 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
         })
         .chain(replies.map(|reply| Frame::Response { call_id: 1, reply }));
     frames
-        .chain([Frame::KeepAlive])
+        .chain([
+            Frame::Ping {
+                sent_at_ms: 9,
+                round_trips_ms: [(2, 5)].into(),
+            },
+            Frame::Pong { sent_at_ms: 9 },
+            Frame::Forward {
+                target: 2,
+                frame: Bytes::from_static(&[7]),
+            },
+            Frame::Forwarded {
+                origin: 1,
+                frame: Bytes::from_static(&[7]),
+            },
+        ])
         .map(|frame| encode(&frame))
         .collect()
 }
@@ -192,10 +206,9 @@ fn requests_outside_the_fixture_keep_their_bytes() {
     };
     assert_eq!(encode(&(Request::Fitness, fitness)), [13, 1, 0, 1, 1]);
     let links = crate::link_report::LinkReport {
-        reaches_required_copies: true,
         quorum_round_trip_ms: 5,
     };
-    assert_eq!(encode(&(Request::LinkReport, links)), [15, 1, 5]);
+    assert_eq!(encode(&(Request::LinkReport, links)), [15, 5]);
     let request = nilhaven_scoring::messages::ScoreBatchRequest {
         items: vec![Default::default()],
         unix_ms: 9,

@@ -54,22 +54,17 @@ async fn marker_is_superseded_once_the_node_has_voted_on_another_machine() {
     group.wait_for_report_count(1, 1).await;
 }
 
+/// The links of five nodes. Even through a sibling, node 0 reaches only nodes 1 and 2.
+const LINKS: [&[usize]; 5] = [&[1], &[0, 2], &[1, 3, 4], &[2, 4], &[2, 3]];
+
 #[tokio::test]
-async fn attested_majority_recovers_although_the_lowest_node_reaches_only_one_of_them() {
-    let mut group = Group::start(3).await;
+async fn attested_majority_recovers_although_the_lowest_node_reaches_only_two_of_them() {
+    let mut group = Group::start(5).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
     group.kill_all();
     group.erase_disk(0);
-    // Nodes 0 and 2 have an address for each other at which nothing answers.
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let stores = [0, 1, 2].map(|node| {
-        let mut config = group.create_config(node);
-        if node != 1 {
-            config.peers[2 - node].1 = silent.local_addr().unwrap().to_string();
-        }
-        group.start_store(config)
-    });
-    wait_until("nodes 1 and 2 have the report", || {
+    let stores = [0, 1, 2, 3, 4].map(|node| group.start_with_links(node, LINKS[node]));
+    wait_until("nodes 1 to 4 have the report", || {
         (stores[1..].iter()).all(|store| store.is_ready() && look_up(store, 0).flatten().is_some())
     })
     .await;
@@ -102,18 +97,11 @@ async fn replacement_votes_again_after_the_replaced_machine_has_run() {
 /// Two coordinators that act at once can leave a prepared generation, which needs every node.
 #[tokio::test]
 async fn takeover_waits_from_when_a_recovery_becomes_possible() {
-    let mut group = Group::start(3).await;
+    let mut group = Group::start(5).await;
     group.kill_all();
     group.erase_disk(0);
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let start_store = |node: usize| {
-        let mut config = group.create_config(node);
-        if node != 1 {
-            config.peers[2 - node].1 = silent.local_addr().unwrap().to_string();
-        }
-        group.start_store(config)
-    };
-    let stores = [0, 1].map(start_store);
+    let start_store = |node: usize| group.start_with_links(node, LINKS[node]);
+    let stores = [0, 1, 3, 4].map(start_store);
     // Node 1 has then been without a leader for longer than any delay of its takeover.
     tokio::time::sleep(Duration::from_secs(8)).await;
     let (started_at, _last_store) = (Instant::now(), start_store(2));

@@ -72,25 +72,3 @@ async fn leader_with_slow_links_to_its_siblings_hands_over() {
     save_with_retries(store, create_reports(0..1)).await;
     group.wait_for_report_count(0, 1).await;
 }
-
-#[tokio::test]
-async fn leader_without_a_link_to_one_of_two_siblings_hands_over() {
-    let mut group = Group::start(3).await;
-    // Node 2 dials both others, and gets an address of the leader at which nothing responds.
-    group.kill_node(2);
-    let leader = group.find_leader().await;
-    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut config = group.create_config(2);
-    config.peers[leader].1 = silent_listener.local_addr().unwrap().to_string();
-    let store = group.start_store(config);
-
-    save_with_retries(group.get_store(leader), create_reports(0..1)).await;
-    wait_for_leader(&group, 1 - leader).await;
-    for store in [&store, group.get_store(leader)] {
-        wait_until("both ends of the missing link are ready", || {
-            store.is_ready()
-        })
-        .await;
-        assert!(store.get_report("report-0").await.unwrap().is_some());
-    }
-}

@@ -254,6 +254,19 @@ impl Group {
     }
 
     /// Stops a node without a handover. No clone of its store may remain.
+    /// Starts `node` with addresses at which nothing responds for the peers that are not `linked`.
+    pub fn start_with_links(&self, node: usize, linked: &[usize]) -> Store {
+        static SILENT_LISTENER: std::sync::LazyLock<std::net::TcpListener> =
+            std::sync::LazyLock::new(|| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut config = self.create_config(node);
+        for (peer, (_, address)) in config.peers.iter_mut().enumerate() {
+            if peer != node && !linked.contains(&peer) {
+                *address = SILENT_LISTENER.local_addr().unwrap().to_string();
+            }
+        }
+        self.start_store(config)
+    }
+
     pub fn kill_node(&mut self, node: usize) {
         self.nodes[node] = None;
     }

@@ -8,7 +8,7 @@ mod erasure;
 mod handover;
 mod harness;
 mod history;
-mod known_issues;
+mod missing_links;
 mod publishing;
 mod random_faults;
 mod recovery;
