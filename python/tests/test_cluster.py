@@ -22,6 +22,7 @@ from nilhaven import (
     SkippedIdentifier,
     TokenInfo,
     VerdictResponse,
+    audit_reason,
     create_query_id,
 )
 
@@ -211,6 +212,17 @@ def test_a_token_is_listed_with_its_expiry_time(cluster):
     expires_at = CONFIRMED_AT.replace(year=2200)
     admin.create_token("temporary", ["read"], expires_at=expires_at)
     assert TokenInfo("temporary", ("read",), False, expires_at) in admin.list_tokens()
+
+
+def test_the_audit_log_has_the_reason_of_calls_within_the_block(cluster):
+    client = connect(cluster, 1)
+    with audit_reason("Prüfung 100%"):
+        client.save_report(Report("audited", [Identifier("device", "d-6")], "other", CONFIRMED_AT))
+    client.get_report("audited")
+    page = client.read_audit_page(report_id="audited")
+    entries = {(entry.caller, entry.action, entry.reason) for entry in page.entries}
+    assert entries == {("config", "save", "Prüfung 100%"), ("config", "read", None)}
+    assert client.read_audit_page(page.entries[-1].sequence, report_id="audited").entries == []
 
 
 def test_requests_fail_over_from_a_paused_node(cluster):

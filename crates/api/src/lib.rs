@@ -4,6 +4,7 @@
 //! ignored option. Response types accept them, so that old clients can read newer servers.
 
 mod admin;
+mod audit;
 mod backup_key;
 mod coverage;
 mod dispute;
@@ -27,6 +28,10 @@ mod token;
 pub use admin::{
     ApprovalReceipt, Attestation, Cover, DecisionRecord, Injection, ManifestApproval,
     ManifestReceipt,
+};
+pub use audit::{
+    AuditAction, AuditChainError, AuditEntry, AuditEvent, AuditHash, AuditPage, AuditPosition,
+    AuditPruning, AuditPruningReceipt, AuditQuery, REASON_HEADER,
 };
 pub use backup_key::{BackupKey, BackupKeyRequest};
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};

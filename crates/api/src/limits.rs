@@ -45,3 +45,7 @@ pub const MAX_REVIEW_PERIOD_S: u32 = 60 * 86_400;
 pub const MAX_DISPUTED_REPORTS: usize = 1000;
 /// Most disputes in one page, and the default page size.
 pub const MAX_PAGE_DISPUTES: usize = 200;
+/// Most entries in one page of `GET /v1/audit`, and the default page size.
+pub const MAX_PAGE_AUDIT_ENTRIES: usize = 1000;
+/// Most characters in the reason for a request.
+pub const MAX_REASON_CHARACTERS: usize = 200;

@@ -49,16 +49,19 @@ pub enum Scope {
     Read,
     /// Save reports, without reading or retracting any.
     Submit,
+    /// Read the audit log.
+    Audit,
 }
 
 impl Scope {
     /// All scopes, in declaration order.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Query,
         Self::Report,
         Self::Admin,
         Self::Read,
         Self::Submit,
+        Self::Audit,
     ];
 
     /// Returns the scope as it appears in JSON.
@@ -69,6 +72,7 @@ impl Scope {
             Self::Admin => "admin",
             Self::Read => "read",
             Self::Submit => "submit",
+            Self::Audit => "audit",
         }
     }
 
@@ -329,6 +333,7 @@ mod tests {
             ("admin", 4),
             ("read", 8),
             ("submit", 16),
+            ("audit", 32),
         ];
         assert_eq!(bits, expected);
     }

@@ -7,6 +7,7 @@ use nilhaven_api::{
     ReportBatchRequest, ReportBatchResponse, ReportPage, ReportReceipt, ReportRecord,
     ReportRequest, Status,
 };
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 
@@ -28,6 +29,8 @@ pub struct Client {
     report_policy: RetryPolicy,
     provisional_refusal_retries: u32,
     allows_unverified_export: bool,
+    /// Percent-encoded.
+    reason: Option<Arc<str>>,
 }
 
 impl Client {
@@ -41,6 +44,7 @@ impl Client {
             report_policy: config.report_policy,
             provisional_refusal_retries: config.provisional_refusal_retries,
             allows_unverified_export: false,
+            reason: None,
         })
     }
 
@@ -48,6 +52,15 @@ impl Client {
     pub fn with_report_policy(&self, report_policy: RetryPolicy) -> Self {
         Self {
             report_policy,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client on the same connections, whose calls give `reason` to the member's audit log.
+    pub fn with_reason(&self, reason: &str) -> Self {
+        let encoded = utf8_percent_encode(reason, NON_ALPHANUMERIC).to_string();
+        Self {
+            reason: Some(encoded.into()),
             ..self.clone()
         }
     }
@@ -202,8 +215,9 @@ impl Client {
 
     pub(crate) async fn execute<T: DeserializeOwned>(
         &self,
-        request: Request<'_>,
+        mut request: Request<'_>,
     ) -> Result<T, ClientError> {
+        request.reason = self.reason.clone();
         let options = CallOptions {
             policy: self.report_policy,
             is_query: false,

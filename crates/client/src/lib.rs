@@ -21,6 +21,7 @@
 //! ```
 
 mod amendments;
+mod audit;
 mod client;
 mod config;
 mod connections;

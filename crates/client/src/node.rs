@@ -199,6 +199,9 @@ impl NodeClient {
         if let Some(traceparent) = request.traceparent {
             builder = builder.header("traceparent", traceparent);
         }
+        if let Some(reason) = &request.reason {
+            builder = builder.header(nilhaven_api::REASON_HEADER, &**reason);
+        }
         let convert_error = |source: reqwest::Error| {
             if !source.is_connect() {
                 self.connections.reset_connections();

@@ -1,5 +1,7 @@
 //! The routes of the API, as values that can be sent any number of times.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use nilhaven_api::{QueryRequest, ReportBatchRequest, ReportRequest, validate_report_id};
 use reqwest::Method;
@@ -13,6 +15,8 @@ pub(crate) struct Request<'a> {
     pub parameters: Vec<(&'static str, String)>,
     pub body: Option<Bytes>,
     pub traceparent: Option<&'a str>,
+    /// The percent-encoded reason for the audit log.
+    pub reason: Option<Arc<str>>,
     /// The number of `results` in a node's answer to a batch.
     pub result_count: Option<usize>,
 }
@@ -25,6 +29,7 @@ impl<'a> Request<'a> {
             parameters: Vec::new(),
             body: None,
             traceparent: None,
+            reason: None,
             result_count: None,
         }
     }

@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, BackupKey, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, FieldError,
-    IdentifierResult, Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier,
-    QueryExplanation, RefusalCause, ReportOutcome, ReportState, StagedPosition, TokenBackup,
-    TokenError, TokenFreshness, TokenInfo, TokenName, TokenRestoreReceipt, TokenSecret,
-    ValidReport,
+    Allowance, AuditEvent, AuditPage, AuditPosition, AuditQuery, BackupKey, CONFIG_TOKEN_NAME,
+    Caller, Credential, DecisionRecord, FieldError, IdentifierResult, Injection, ManifestReceipt,
+    NodeStatus, NormalizedIdentifier, QueryExplanation, RefusalCause, ReportOutcome, ReportState,
+    StagedPosition, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName,
+    TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use uuid::Uuid;
@@ -286,6 +286,31 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
         &self,
         _hash: [u8; 32],
     ) -> impl Future<Output = Result<Option<u32>, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Durably appends `event` to the audit log.
+    fn record_audit_event(
+        &self,
+        _event: AuditEvent,
+    ) -> impl Future<Output = Result<(), Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
+
+    /// Returns one page of the audit log.
+    fn read_audit_page(
+        &self,
+        _query: AuditQuery,
+    ) -> impl Future<Output = Result<AuditPage, Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
+
+    /// Durably deletes some of the oldest audit entries up to `through`. Returns the last deleted
+    /// entry, or `None` if `through` is not in the log.
+    fn prune_audit_log(
+        &self,
+        _through: AuditPosition,
+    ) -> impl Future<Output = Result<Option<AuditPosition>, ReportError>> + Send {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 

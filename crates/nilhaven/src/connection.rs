@@ -25,6 +25,9 @@ pub struct ConnectionArgs {
     /// PEM certificates to trust instead of the operating system's. [env: NILHAVEN_CA_FILE]
     #[arg(long, global = true, value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    /// Why the command is run, for the member's audit log. It must not contain an identifier.
+    #[arg(long, global = true, value_name = "TEXT")]
+    reason: Option<String>,
     /// Directory of a cluster from `cluster up`, instead of --url and --token.
     #[cfg(feature = "testing")]
     #[arg(long, global = true, conflicts_with_all = ["url", "token", "token_file"])]
@@ -84,7 +87,16 @@ impl ConnectionArgs {
     }
 
     pub fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(self.load_config()?)?)
+        self.create_client_from(self.load_config()?)
+    }
+
+    /// Like [`Self::create_client`], with a changed result of [`Self::load_config`].
+    pub fn create_client_from(&self, config: ClientConfig) -> anyhow::Result<Client> {
+        let client = Client::new(config)?;
+        Ok(match &self.reason {
+            Some(reason) => client.with_reason(reason),
+            None => client,
+        })
     }
 
     fn read_urls(&self) -> anyhow::Result<Vec<String>> {

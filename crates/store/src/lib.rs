@@ -10,6 +10,7 @@
 extern crate self as nilhaven_store;
 
 mod api_tokens;
+mod audit;
 mod clock;
 mod codec;
 mod compaction;
@@ -55,6 +56,7 @@ mod timekeeping;
 mod writer;
 
 pub use api_tokens::table::TokenTable;
+pub use audit::AuditKey;
 pub use config::{StoreConfig, StoreOptions};
 pub use error::{Stale, StoreError, Unavailability};
 pub use fence::{FenceError, FenceTag, FenceWriter};

@@ -4,13 +4,14 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nilhaven_api::{LevelChange, ScopeSet, TokenError};
+use nilhaven_api::{AuditPosition, LevelChange, ScopeSet, TokenError};
 use nilhaven_scoring::ScorerSettings;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::api_tokens::table::TokenChange;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
+use crate::storage::audit::AuditRecord;
 use crate::storage::disputes::{DisputeChange, DisputeOutcome};
 use crate::storage::machine::StateMachine;
 use crate::storage::scoring_queue::AnswerBatch;
@@ -181,6 +182,8 @@ pub(crate) enum Operation {
     StartLookAhead,
     Amend(StoredReport),
     Dispute(Box<DisputeChange>),
+    Audit(AuditRecord),
+    PruneAudit(AuditPosition),
 }
 
 impl Operation {
@@ -193,6 +196,7 @@ impl Operation {
             Self::Retract { report_id } => report_id.len() + 4,
             Self::ChangeLevel(change) => change.report_id.len() + 16,
             Self::Dispute(change) => change.estimate_bytes(),
+            Self::Audit(record) => record.estimate_bytes(),
             _ => 128,
         }
     }

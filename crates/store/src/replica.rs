@@ -291,10 +291,15 @@ impl Replica {
         if !self.raft.is_leader() {
             return Err(Unavailability::NoLeader);
         }
-        if !node.reaches_required_copies() {
-            return Err(too_few_copies);
+        // Reads must outlast a missing node, so their audit entries need only a commit. That of a
+        // write precedes it in the log, and so gets the same number of copies.
+        let needs_only_commit = matches!(operations[..], [Operation::Audit(_)]);
+        if !needs_only_commit {
+            if !node.reaches_required_copies() {
+                return Err(too_few_copies);
+            }
+            self.refused_nodes.check_copy_count(node)?;
         }
-        self.refused_nodes.check_copy_count(node)?;
         let write = async {
             let is_small = operations
                 .iter()
@@ -335,7 +340,7 @@ impl Replica {
             let mut metrics = self.raft.metrics();
             loop {
                 match &*metrics.borrow_watched() {
-                    current if count_copies(current) >= required => {
+                    current if needs_only_commit || count_copies(current) >= required => {
                         return Ok((position, outcomes));
                     }
                     current if current.replication.is_none() => {

@@ -1,6 +1,7 @@
 """Client for the HTTP API of Nilhaven member nodes, with query IDs, safe retries and failover."""
 
 from ._async_client import AsyncClient
+from ._audit import AuditEntry, AuditPage, audit_reason
 from ._client import Client
 from ._disputes import Decision, Dispute, DisputeCount, DisputeState, IncomingDispute
 from ._errors import NilhavenError, ProblemError, UnavailableError, UnexpectedResponseError
@@ -28,6 +29,8 @@ from ._query_id import create_query_id
 
 __all__ = [
     "AsyncClient",
+    "AuditEntry",
+    "AuditPage",
     "Category",
     "Client",
     "Decision",
@@ -56,5 +59,6 @@ __all__ = [
     "UnexpectedResponseError",
     "Verdict",
     "VerdictResponse",
+    "audit_reason",
     "create_query_id",
 ]

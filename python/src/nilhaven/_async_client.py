@@ -4,6 +4,7 @@ import os
 import re
 import secrets
 from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import replace
 from datetime import datetime
 from functools import partial
 from operator import itemgetter
@@ -12,6 +13,7 @@ from urllib.parse import quote, urlencode
 from uuid import UUID
 
 from ._disputes import Decision, Dispute, IncomingDispute, decode_dispute, decode_incoming_dispute
+from ._audit import AuditPage, create_reason_headers, decode_audit_page
 from ._failover import NodePool, RetryPolicy
 from ._loop_pools import LoopPools
 from ._models import (
@@ -317,7 +319,16 @@ class AsyncClient:
         path = f"/v1/tokens/{encode_path_segment('name', name)}"
         await self._execute(Request("DELETE", path, decode_token_info))
 
+    async def read_audit_page(
+        self, after: int = 0, *, caller: str | None = None, report_id: str | None = None
+    ) -> AuditPage:
+        """Return the audit log's next entries after the sequence number `after` that match."""
+        parameters = drop_none({"after": after, "caller": caller, "report_id": report_id})
+        request = Request("GET", f"/v1/audit?{urlencode(parameters)}", decode_audit_page)
+        return await self._execute(request)
+
     async def _execute(self, request: Request[T]) -> T:
+        request = replace(request, headers=create_reason_headers())
         pool = await self._pools.get_pool()
         return await pool.execute(request, self._report_policy)
 

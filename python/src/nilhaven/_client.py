@@ -204,6 +204,7 @@ class Client:
     create_token = make_blocking(AsyncClient.create_token)
     list_tokens = make_blocking(AsyncClient.list_tokens)
     revoke_token = make_blocking(AsyncClient.revoke_token)
+    read_audit_page = make_blocking(AsyncClient.read_audit_page)
     _fetch_page = make_blocking(AsyncClient._fetch_page)
 
     def list_reports(self) -> Iterator[SavedReport]:

@@ -39,7 +39,7 @@ RefusalCause = Literal["too_few_responders", "quorum_unreachable", "overloaded"]
 ReportOutcome = Literal["created", "duplicate", "conflict", "retracted", "amended", "not_found"]
 ReportState = Literal["live", "expired", "retracted"]
 Role = Literal["suspect", "victim"]
-Scope = Literal["query", "report", "admin", "read", "submit"]
+Scope = Literal["query", "report", "admin", "read", "submit", "audit"]
 JsonObject = dict[str, Any]
 
 

@@ -1,6 +1,7 @@
 //! The OpenAPI 3.1 document, built from the same limits and codes that the server enforces.
 
 mod amendments;
+mod audit;
 mod backup_keys;
 mod data_management;
 mod diagnosis;
@@ -20,7 +21,8 @@ pub(crate) fn build_document(role: NodeRole) -> Value {
             "title": format!("Nilhaven {} node", role.as_str()),
             "version": env!("CARGO_PKG_VERSION"),
             "description": "Errors are RFC 9457 problem documents; match on their `code`. \
-                Requests with unknown fields are rejected. Responses may gain fields.",
+                Requests with unknown fields are rejected. Responses may gain fields. \
+                The optional header `Nilhaven-Reason`, in percent-encoded UTF-8, goes to the audit log.",
             "license": {"name": "Apache-2.0", "identifier": "Apache-2.0"},
         },
         "security": [{"bearer": []}],

@@ -120,6 +120,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
             build_report_paths(),
             super::amendments::build_paths(),
             super::backup_keys::build_paths(),
+            super::audit::build_paths(),
             super::data_management::build_paths(),
             super::diagnosis::build_paths(),
             super::disputes::build_paths(),

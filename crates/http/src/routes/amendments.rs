@@ -2,13 +2,13 @@
 
 use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BATCH_REPORTS, MAX_BODY_BYTES};
 use nilhaven_api::{
-    Caller, FieldError, LevelBatchRequest, LevelChange, LevelRequest, ProblemCode,
+    AuditAction, FieldError, LevelBatchRequest, LevelChange, LevelRequest, ProblemCode,
     ReportBatchResponse, ReportOutcome, ReportReceipt, ReportRequest, Rules, ValidReport,
     normalize_identifier,
 };
 
 use super::AUDIT_TARGET;
-use super::authorization::GuardedBody;
+use super::authorization::{GuardedBody, Requester};
 use super::reports::{ReportRoutes, reject_report_id};
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
@@ -17,7 +17,7 @@ use crate::{MemberBackend, ReportError};
 impl<B: MemberBackend> ReportRoutes<B> {
     pub(super) async fn amend_report(
         &self,
-        caller: Caller,
+        caller: Requester,
         report_id: String,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
@@ -27,6 +27,8 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
         let report = self.validate_amendment(&request).await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, revision = report.revision, "amendment requested");
+        let entry = caller.audit(AuditAction::Amend).with_reports([&report_id]);
+        entry.record(&*self.backend).await?;
         let write = async { Ok(vec![self.backend.amend_report(report).await?]) };
         let receipt = self.await_receipts(vec![report_id], write).await?.remove(0);
         self.answer_amendment(receipt).await
@@ -66,7 +68,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
 
     pub(super) async fn change_level(
         &self,
-        caller: Caller,
+        caller: Requester,
         report_id: String,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
@@ -78,13 +80,13 @@ impl<B: MemberBackend> ReportRoutes<B> {
         };
         change.validate()?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, report_id = ?change.report_id, revision, "level change requested");
-        let receipt = self.write_levels(vec![change]).await?.remove(0);
+        let receipt = self.write_levels(&caller, vec![change]).await?.remove(0);
         self.answer_amendment(receipt).await
     }
 
     pub(super) async fn change_levels(
         &self,
-        caller: Caller,
+        caller: Requester,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
         let _permit = self.acquire_batch_permit()?;
@@ -100,18 +102,23 @@ impl<B: MemberBackend> ReportRoutes<B> {
             (change.validate()).map_err(|error| error.with_parent(&format!("levels[{index}]")))?;
         }
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = levels.len(), "level changes requested");
-        let results = self.write_levels(levels).await?;
+        let results = self.write_levels(&caller, levels).await?;
         Ok(create_json_response(&ReportBatchResponse { results }))
     }
 
     async fn write_levels(
         &self,
+        caller: &Requester,
         changes: Vec<LevelChange>,
     ) -> Result<Vec<ReportReceipt>, Rejection> {
-        let report_ids = changes
+        let report_ids: Vec<_> = changes
             .iter()
             .map(|change| change.report_id.clone())
             .collect();
+        let entry = caller
+            .audit(AuditAction::ChangeLevel)
+            .with_reports(&report_ids);
+        entry.record(&*self.backend).await?;
         self.await_receipts(report_ids, self.backend.change_levels(changes))
             .await
     }

@@ -7,10 +7,14 @@ use bytes::Bytes;
 use hyper::header::{self, HeaderMap, HeaderValue};
 use nilhaven_api::ProblemCode::{NotReady, NotSaved};
 use nilhaven_api::limits::MAX_BODY_BYTES;
-use nilhaven_api::{Caller, Credential, ProblemCode, RECOVERY_TOKEN_NAME, Scope, TokenFreshness};
+use nilhaven_api::{
+    Caller, Credential, ProblemCode, RECOVERY_TOKEN_NAME, Scope, ScopeSet, TokenFreshness,
+    TokenName,
+};
 use subtle::ConstantTimeEq;
 use tokio::time::timeout_at;
 
+use super::reason::parse_reason;
 use super::{Request, parse_parameters};
 use crate::body::RequestBody;
 use crate::json::check_empty_body;
@@ -43,6 +47,24 @@ impl Access {
             Self::Operation => (Some(Scope::Admin), TokenFreshness::Local),
             Self::WithoutStore(scope) => (Some(scope), TokenFreshness::Confirmed),
             Self::Read(scope) | Self::Write(scope) => (Some(scope), TokenFreshness::Current),
+        }
+    }
+}
+
+/// The authenticated sender of a request other than a query.
+pub(super) struct Requester {
+    pub name: TokenName,
+    pub scopes: ScopeSet,
+    /// Why the request is made, for the audit log.
+    pub reason: Option<String>,
+}
+
+impl Requester {
+    fn new(Caller { name, scopes }: Caller, reason: Option<String>) -> Self {
+        Self {
+            name,
+            scopes,
+            reason,
         }
     }
 }
@@ -89,11 +111,11 @@ impl<B: NodeBackend> Authorizer<B> {
         &self,
         request: &Request,
         access: Access,
-    ) -> Result<Caller, Rejection> {
+    ) -> Result<Requester, Rejection> {
         let token = parse_bearer_token(request.headers())?;
         let caller = self.check_access(token, access).await?;
         request.body().connection.mark_authenticated();
-        Ok(caller)
+        Ok(Requester::new(caller, parse_reason(request.headers())?))
     }
 
     /// Like [`Self::authorize`], but rejects a body that has a field.
@@ -101,7 +123,7 @@ impl<B: NodeBackend> Authorizer<B> {
         &self,
         request: Request,
         access: Access,
-    ) -> Result<Caller, Rejection> {
+    ) -> Result<Requester, Rejection> {
         let caller = self.authorize(&request, access).await?;
         let (token, body) = split_request(request)?;
         if !body.is_absent() {
@@ -123,11 +145,12 @@ impl<B: NodeBackend> Authorizer<B> {
         &self,
         request: Request,
         access: Access,
-    ) -> Result<(Caller, GuardedBody<'_, B>), Rejection> {
+    ) -> Result<(Requester, GuardedBody<'_, B>), Rejection> {
         let parameters = match access {
             Access::Status | Access::Read(_) => Ok([]),
             _ => parse_parameters(request.uri(), []),
         };
+        let reason_headers = request.headers().clone();
         let (token, body) = split_request(request)?;
         let caller = (self.check_token(&token, access, TokenFreshness::Local)).await?;
         body.connection.mark_authenticated();
@@ -138,7 +161,7 @@ impl<B: NodeBackend> Authorizer<B> {
             body,
             access,
         };
-        Ok((caller, body))
+        Ok((Requester::new(caller, parse_reason(&reason_headers)?), body))
     }
 
     async fn check_access(&self, token: &[u8], access: Access) -> Result<Caller, Rejection> {

@@ -3,19 +3,19 @@
 use hyper::StatusCode;
 use nilhaven_api::limits::MAX_BODY_BYTES;
 use nilhaven_api::{
-    Caller, CompactionReceipt, CompactionRequest, FieldError, PurgeRequest, PurgeResponse,
+    AuditAction, CompactionReceipt, CompactionRequest, FieldError, PurgeRequest, PurgeResponse,
     TimeConfirmationReceipt, TimeConfirmationRequest, validate_report_id,
 };
 
 use super::AUDIT_TARGET;
-use super::authorization::GuardedBody;
+use super::authorization::{GuardedBody, Requester};
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, PurgeCursor};
 
 pub(super) async fn purge_reports(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let PurgeRequest {
@@ -24,6 +24,8 @@ pub(super) async fn purge_reports(
     } = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     let after = after.as_deref().map(parse_cursor).transpose()?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %expired_before, "purge requested");
+    let entry = caller.audit(AuditAction::Purge).with_detail(expired_before);
+    entry.record(backend).await?;
     let (purged, next) = backend
         .purge_reports(expired_before.as_millisecond(), after)
         .await?;
@@ -40,11 +42,12 @@ fn parse_cursor(text: &str) -> Result<PurgeCursor, FieldError> {
 
 pub(super) async fn request_compaction(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let CompactionRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "compaction requested");
+    caller.audit(AuditAction::Compact).record(backend).await?;
     let log_index = backend.request_compaction().await?;
     let mut response = create_json_response(&CompactionReceipt { log_index });
     *response.status_mut() = StatusCode::ACCEPTED;
@@ -53,7 +56,7 @@ pub(super) async fn request_compaction(
 
 pub(super) async fn confirm_time(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let TimeConfirmationRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;

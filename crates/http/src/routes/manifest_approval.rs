@@ -1,17 +1,17 @@
 //! `POST /v1/manifest-approvals`.
 
 use nilhaven_api::limits::MAX_BODY_BYTES;
-use nilhaven_api::{ApprovalReceipt, Caller, ManifestApproval};
+use nilhaven_api::{ApprovalReceipt, ManifestApproval};
 
 use super::AUDIT_TARGET;
-use super::authorization::GuardedBody;
+use super::authorization::{GuardedBody, Requester};
 use crate::MemberBackend;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
 
 pub(super) async fn approve_manifest(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let ManifestApproval { hash } = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;

@@ -14,7 +14,7 @@ use super::normalizations::normalize_request;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
-    Request, Router, backup_keys, erasure, explanations, history, manifest_approval,
+    Request, Router, audit, backup_keys, erasure, explanations, history, manifest_approval,
     parse_parameters, reject_method, rescoring, tokens,
 };
 use crate::background::join_handler;
@@ -80,10 +80,10 @@ impl<B: MemberBackend> MemberRouter<B> {
         }
         match (request.method(), path, id_segment) {
             (&Method::POST, "/v1/reports", _) => {
-                let (_, body) = authorizer
+                let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Submit))
                     .await?;
-                self.reports.save_report(body).await
+                self.reports.save_report(caller, body).await
             }
             (&Method::GET, "/v1/reports", _) => {
                 let caller = authorize(Access::Read(Scope::Admin)).await?;
@@ -103,16 +103,16 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (_, "/v1/report-levels", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/staged-batches", _) => {
-                let (_, body) = authorizer
+                let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Submit))
                     .await?;
-                self.reports.stage_batch(body).await
+                self.reports.stage_batch(caller, body).await
             }
             (&Method::POST, "/v1/staged-batches/commit", _) => {
-                let (_, body) = authorizer
+                let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Submit))
                     .await?;
-                self.reports.commit_staged_batches(body).await
+                self.reports.commit_staged_batches(caller, body).await
             }
             (_, "/v1/staged-batches" | "/v1/staged-batches/commit", _) => Ok(reject_method("POST")),
             (&Method::GET, "/v1/report-state", _) => {
@@ -121,9 +121,9 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             // These three arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
-                authorize(Access::Read(Scope::Read)).await?;
+                let caller = authorize(Access::Read(Scope::Read)).await?;
                 self.reports
-                    .get_report(&decode_report_id(segment)?, request.uri())
+                    .get_report(caller, decode_report_id(segment)?, request.uri())
                     .await
             }
             (&Method::PUT, _, Some(segment)) => {
@@ -186,11 +186,11 @@ impl<B: MemberBackend> MemberRouter<B> {
                 rescoring::request_rescoring(&*self.backend, caller, body).await
             }
             (&Method::POST, "/v1/service-level-restores", _) => {
-                let (_, body) = authorizer
+                let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Admin))
                     .await?;
                 let _permit = self.reports.acquire_batch_permit()?;
-                rescoring::restore_service_levels(&*self.backend, body).await
+                rescoring::restore_service_levels(&*self.backend, caller, body).await
             }
             (&Method::POST, "/v1/retraction-restores", _) => {
                 let (caller, body) = authorizer
@@ -221,6 +221,18 @@ impl<B: MemberBackend> MemberRouter<B> {
                 manifest_approval::approve_manifest(&*self.backend, caller, body).await
             }
             (_, "/v1/manifest-approvals" | "/v1/loss-acceptances", _) => Ok(reject_method("POST")),
+            (&Method::GET, "/v1/audit", _) => {
+                authorize(Access::Read(Scope::Audit)).await?;
+                audit::list_entries(&*self.backend, request.uri()).await
+            }
+            (_, "/v1/audit", _) => Ok(reject_method("GET, HEAD")),
+            (&Method::POST, "/v1/audit-prunings", _) => {
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                audit::prune_entries(&*self.backend, caller, body).await
+            }
+            (_, "/v1/audit-prunings", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/tokens", _) => {
                 let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Admin))

@@ -3,6 +3,7 @@
 mod aggregator;
 mod amendments;
 mod assets;
+mod audit;
 mod authorization;
 mod backup_keys;
 mod disputes;
@@ -13,6 +14,7 @@ mod manifest_approval;
 mod member;
 mod node;
 mod normalizations;
+mod reason;
 mod report_state;
 mod reports;
 mod rescoring;

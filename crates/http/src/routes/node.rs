@@ -6,9 +6,9 @@ use std::time::Instant;
 use hyper::Method;
 use hyper::header::{self, HeaderValue};
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_MANIFEST_BYTES};
-use nilhaven_api::{Attestation, Caller, Injection, NodeRole, ProblemCode, Status};
+use nilhaven_api::{Attestation, Injection, NodeRole, ProblemCode, Status};
 
-use super::authorization::{Access, Authorizer, GuardedBody};
+use super::authorization::{Access, Authorizer, GuardedBody, Requester};
 use super::{AUDIT_TARGET, Request, assets, reject_method};
 use crate::exposition::render_metrics;
 use crate::json::parse_json;
@@ -138,7 +138,7 @@ impl<B: NodeBackend> NodeRoutes<B> {
 
     async fn attest_disk(
         &self,
-        caller: Caller,
+        caller: Requester,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
         let attestation: Attestation = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;

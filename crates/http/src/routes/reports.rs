@@ -11,7 +11,7 @@ use nilhaven_api::limits::{
     MAX_PAGE_REPORTS,
 };
 use nilhaven_api::{
-    Allowance, Caller, FIRST_REVISION, FieldError, ProblemCode, ReportBatchRequest,
+    Allowance, AuditAction, FIRST_REVISION, FieldError, ProblemCode, ReportBatchRequest,
     ReportBatchResponse, ReportOutcome, ReportPage, ReportReceipt, ReportRecord, ReportRequest,
     ReportSearchRequest, ReportState, RetractionRestore, RetractionRestoreReceipt, Rules, Scope,
     ValidReport, normalize_identifier, validate_report_id,
@@ -19,7 +19,7 @@ use nilhaven_api::{
 use percent_encoding::percent_decode_str;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::authorization::GuardedBody;
+use super::authorization::{GuardedBody, Requester};
 use super::{AUDIT_TARGET, parse_integer, parse_parameters};
 use crate::json::parse_json;
 use crate::request_metrics::RequestMetrics;
@@ -46,6 +46,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
 
     pub(super) async fn save_report(
         &self,
+        caller: Requester,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
         let request = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
@@ -54,6 +55,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
         if let Some(error) = error_if_new {
             self.reject_if_new(&report, error).await?;
         }
+        let entry = caller
+            .audit(AuditAction::Save)
+            .with_reports([&report.report_id]);
+        entry.record(&*self.backend).await?;
         let receipt = self
             .save_valid_reports(vec![report.clone()], Allowance::Live, false)
             .await?
@@ -95,7 +100,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
 
     pub(super) async fn save_batch(
         &self,
-        caller: Caller,
+        caller: Requester,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
         let _permit = self.acquire_batch_permit()?;
@@ -112,6 +117,14 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
         let (allowance, is_restore) = (batch.allowance, batch.restore);
         let reports = self.validate_batch(batch).await?;
+        let action = match is_restore {
+            true => AuditAction::Restore,
+            false => AuditAction::Save,
+        };
+        let entry = caller
+            .audit(action)
+            .with_reports(reports.iter().map(|report| &report.report_id));
+        entry.record(&*self.backend).await?;
         let results = self
             .save_valid_reports(reports, allowance, is_restore)
             .await?;
@@ -205,18 +218,21 @@ impl<B: MemberBackend> ReportRoutes<B> {
 
     pub(super) async fn get_report(
         &self,
-        report_id: &str,
+        caller: Requester,
+        report_id: String,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
         let allows_unverified = parse_flag(uri, "unverified")?;
         let saved = match parse_flag(uri, "restore")? {
-            true => self.backend.get_report_for_restore(report_id).await?,
+            true => self.backend.get_report_for_restore(&report_id).await?,
             false => {
                 self.backend
-                    .get_report(report_id, allows_unverified)
+                    .get_report(&report_id, allows_unverified)
                     .await?
             }
         };
+        let entry = caller.audit(AuditAction::Read).with_reports([&report_id]);
+        entry.record(&*self.backend).await?;
         match saved {
             None => Err(reject_report_id(
                 ProblemCode::ReportNotFound,
@@ -243,12 +259,16 @@ impl<B: MemberBackend> ReportRoutes<B> {
 
     pub(super) async fn retract_report(
         &self,
-        caller: Caller,
+        caller: Requester,
         report_id: String,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
         let is_restore = parse_flag(uri, "restore")?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
+        let entry = caller
+            .audit(AuditAction::Retract)
+            .with_reports([&report_id]);
+        entry.record(&*self.backend).await?;
         let outcome = if is_restore {
             self.backend
                 .restore_retractions(vec![report_id.clone()])
@@ -271,7 +291,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
 
     pub(super) async fn restore_retractions(
         &self,
-        caller: Caller,
+        caller: Requester,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
         let _permit = self.acquire_batch_permit()?;
@@ -298,7 +318,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
 
     pub(super) async fn export_reports(
         &self,
-        caller: Caller,
+        caller: Requester,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
         let [after, limit, _] = parse_parameters(uri, ["after", "limit", "unverified"])?;
@@ -310,13 +330,17 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .backend
             .export_reports(after, limit, allows_unverified)
             .await?;
+        let entry = caller
+            .audit(AuditAction::Export)
+            .with_report_count(saved.len());
+        entry.record(&*self.backend).await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports exported");
         Ok(create_json_response(&build_page(saved)))
     }
 
     pub(super) async fn search_reports(
         &self,
-        caller: Caller,
+        caller: Requester,
         uri: &Uri,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
@@ -341,6 +365,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .await?;
         let is_last_page = saved.len() <= limit;
         saved.truncate(limit);
+        let entry = caller
+            .audit(AuditAction::Search)
+            .with_reports(saved.iter().map(|saved| &saved.report_id));
+        entry.record(&*self.backend).await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports searched");
         let mut page = build_page(saved);
         page.next_after.take_if(|_| is_last_page);

@@ -3,24 +3,25 @@
 use hyper::StatusCode;
 use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BATCH_REPORTS, MAX_BODY_BYTES};
 use nilhaven_api::{
-    Caller, FieldError, RescoringReceipt, RescoringRequest, Rules, ServiceLevel,
+    AuditAction, FieldError, RescoringReceipt, RescoringRequest, Rules, ServiceLevel,
     ServiceLevelReceipt, ServiceLevelRestore, normalize_identifier, validate_level,
     validate_report_id,
 };
 
 use super::AUDIT_TARGET;
-use super::authorization::GuardedBody;
+use super::authorization::{GuardedBody, Requester};
 use crate::MemberBackend;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
 
 pub(super) async fn request_rescoring(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let RescoringRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "rescoring requested");
+    caller.audit(AuditAction::Rescore).record(backend).await?;
     let log_index = backend.request_rescoring().await?;
     let mut response = create_json_response(&RescoringReceipt { log_index });
     *response.status_mut() = StatusCode::ACCEPTED;
@@ -29,6 +30,7 @@ pub(super) async fn request_rescoring(
 
 pub(super) async fn restore_service_levels(
     backend: &impl MemberBackend,
+    caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let ServiceLevelRestore { levels } = parse_json(&body.read_all(MAX_BATCH_BODY_BYTES).await?)?;
@@ -43,9 +45,12 @@ pub(super) async fn restore_service_levels(
         validate_service_level(level)
             .map_err(|error| error.with_parent(&format!("levels[{index}]")))
     });
-    let restored = backend
-        .restore_service_levels(levels.collect::<Result<_, _>>()?)
-        .await?;
+    let levels: Vec<_> = levels.collect::<Result<_, _>>()?;
+    let entry = caller
+        .audit(AuditAction::ChangeLevel)
+        .with_reports(levels.iter().map(|level| &level.0));
+    entry.record(backend).await?;
+    let restored = backend.restore_service_levels(levels).await?;
     Ok(create_json_response(&ServiceLevelReceipt { restored }))
 }
 

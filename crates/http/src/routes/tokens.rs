@@ -3,19 +3,19 @@
 use hyper::StatusCode;
 use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BODY_BYTES, MAX_TOKENS};
 use nilhaven_api::{
-    Caller, CreatedToken, FieldError, ProblemCode, RECOVERY_TOKEN_NAME, TokenBackup, TokenError,
-    TokenList, TokenRequest, TokenSecret, parse_token_name,
+    AuditAction, Caller, CreatedToken, FieldError, ProblemCode, RECOVERY_TOKEN_NAME, TokenBackup,
+    TokenError, TokenList, TokenRequest, TokenSecret, parse_token_name,
 };
 
 use super::AUDIT_TARGET;
-use super::authorization::GuardedBody;
+use super::authorization::{GuardedBody, Requester};
 use crate::MemberBackend;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
 
 pub(super) async fn create_token(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let request: TokenRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
@@ -30,6 +30,11 @@ pub(super) async fn create_token(
     }
     let (name, scopes) = (holder.name, holder.scopes.to_vec());
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, ?scopes, "token creation requested");
+    let scope_names = Vec::from_iter(scopes.iter().map(|scope| scope.as_str())).join(",");
+    let entry = caller
+        .audit(AuditAction::CreateToken)
+        .with_detail(format!("{name} {scope_names}"));
+    entry.record(backend).await?;
     let expires_at_ms = request.expires_at.map(jiff::Timestamp::as_millisecond);
     let created = backend
         .create_token(holder, &token, expires_at_ms)
@@ -52,11 +57,13 @@ pub(super) async fn list_tokens(backend: &impl MemberBackend) -> Result<Response
 
 pub(super) async fn revoke_token(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
     name: &str,
 ) -> Result<Response, Rejection> {
     let name = parse_token_name(name)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, "token revocation requested");
+    let entry = caller.audit(AuditAction::RevokeToken).with_detail(name);
+    entry.record(backend).await?;
     let token = backend.revoke_token(name).await??;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, "token revoked");
     Ok(create_json_response(&token))
@@ -64,16 +71,20 @@ pub(super) async fn revoke_token(
 
 pub(super) async fn back_up_tokens(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
 ) -> Result<Response, Rejection> {
     let backup = backend.back_up_tokens().await?;
+    caller
+        .audit(AuditAction::ExportTokens)
+        .record(backend)
+        .await?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "token hashes exported");
     Ok(create_json_response(&backup))
 }
 
 pub(super) async fn restore_tokens(
     backend: &impl MemberBackend,
-    caller: Caller,
+    caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let backup: TokenBackup = parse_json(&body.read_all(MAX_BATCH_BODY_BYTES).await?)?;
@@ -85,6 +96,10 @@ pub(super) async fn restore_tokens(
         return Err(FieldError::new("tokens", cause).into());
     }
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, token_count = backup.tokens.len(), "token restore requested");
+    caller
+        .audit(AuditAction::RestoreTokens)
+        .record(backend)
+        .await?;
     let receipt = backend.restore_tokens(backup).await??;
     if receipt.same_owner {
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, active = ?receipt.active, "tokens restored");

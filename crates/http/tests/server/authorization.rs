@@ -28,6 +28,7 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/rescorings",
         "POST /v1/loss-acceptances",
         "POST /v1/manifest-approvals",
+        "POST /v1/audit-prunings",
         "POST /v1/tokens",
         "POST /v1/token-backup",
         "PUT /v1/manifest",

@@ -44,6 +44,8 @@ pub struct MockBackend {
     /// Saving a report blocks its thread while a test holds this lock.
     pub save_lock: Mutex<()>,
     pub reports: Mutex<BTreeMap<String, SavedReport>>,
+    pub audit_events: Mutex<Vec<nilhaven_api::AuditEvent>>,
+    pub is_audit_log_unavailable: AtomicBool,
     pub allowances: Mutex<Vec<Allowance>>,
     pub report_error: Mutex<Option<ReportError>>,
     /// `None` disables injection.
@@ -160,6 +162,14 @@ impl MemberBackend for MockBackend {
             identifiers,
         };
         self.query_result.lock().clone().unwrap_or(Ok(verdict))
+    }
+
+    async fn record_audit_event(&self, event: nilhaven_api::AuditEvent) -> Result<(), Unavailable> {
+        if self.is_audit_log_unavailable.load(Ordering::SeqCst) {
+            return Err(Unavailable("no leader".into()));
+        }
+        self.audit_events.lock().push(event);
+        Ok(())
     }
 
     async fn save_reports(

@@ -1,5 +1,6 @@
 //! Tests of the HTTP server on loopback, with a mock backend.
 
+mod audit;
 mod authorization;
 mod backend;
 mod body_memory;

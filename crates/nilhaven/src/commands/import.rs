@@ -7,7 +7,6 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use encoding_rs::Encoding;
 use jiff::{Timestamp, tz::TimeZone};
-use nilhaven_client::Client;
 use nilhaven_client::api::{Category, IdentifierType, ReportRequest};
 use nilhaven_import::{
     CategoryLabel, ColumnMapping, DEFAULT_CONCURRENCY, DateOrder, DecimalSeparator, DevicePattern,
@@ -233,7 +232,7 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
     job.checkpoint_path = args.checkpoint.unwrap_or(job.checkpoint_path);
     job.concurrency = args.upload.concurrency.into();
     job.is_rebuild = args.rebuild;
-    let client = Client::new(config)?;
+    let client = args.connection.create_client_from(config)?;
 
     let start = Instant::now();
     let progress = create_progress_bar("{wide_bar} {percent}%  {msg}  ETA {eta}");

@@ -2,6 +2,7 @@
 
 mod accept_loss;
 mod attest;
+mod audit;
 mod backup;
 #[cfg(feature = "testing")]
 mod bench;
@@ -68,6 +69,8 @@ pub enum Command {
     Rescore(rescore::RescoreArgs),
     /// Create, list or revoke a member's API tokens.
     Token(token::TokenArgs),
+    /// List, verify or prune a member's audit log.
+    Audit(audit::AuditArgs),
     /// Load reports from a CSV or JSON Lines file.
     Import(import::ImportArgs),
     /// Write a member's reports as CSV or JSON Lines.
@@ -125,6 +128,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Compact(args) => compact::run_compact(args),
         Command::Rescore(args) => rescore::run_rescore(args),
         Command::Token(args) => token::run_token(args),
+        Command::Audit(args) => audit::run_audit(args),
         Command::Import(args) => import::run_import(args),
         Command::Export(args) => export::run_export(args),
         Command::Backup(args) => backup::run_backup(args),

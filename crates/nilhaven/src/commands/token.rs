@@ -25,7 +25,7 @@ enum Action {
     Create {
         /// A name that no token has had before, such as payments-2027.
         name: String,
-        /// query; read (reports); submit (reports); report (read, submit and retract); or admin.
+        /// query; read (reports); submit (reports); report (read, submit and retract); audit; or admin.
         /// Repeat it, or separate scopes with commas.
         #[arg(long, required = true, value_delimiter = ',', value_parser = parse_scope)]
         scope: Vec<Scope>,
@@ -46,7 +46,7 @@ fn parse_scope(text: &str) -> anyhow::Result<Scope> {
     Scope::ALL
         .into_iter()
         .find(|scope| scope.as_str() == text)
-        .context("expected query, read, submit, report or admin")
+        .context("expected query, read, submit, report, audit or admin")
 }
 
 /// Returns the end of the lifetime `text` that starts now.

@@ -2,6 +2,7 @@
 
 mod amendments;
 mod attestation;
+mod audit;
 mod bad_input;
 mod bench;
 mod client_commands;

@@ -6,10 +6,10 @@ use crate::Network;
 use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
 use bytes::Bytes;
 use nilhaven_api::{
-    AggregatorLink, Caller, Credential, FieldError, Injection, ManifestReceipt, NodeStatus,
-    NormalizedIdentifier, QueryExplanation, RefusalCause, ReportOutcome, StoreState, TokenBackup,
-    TokenError, TokenFreshness, TokenInfo, TokenName, TokenRestoreReceipt, TokenSecret,
-    ValidReport,
+    AggregatorLink, AuditEvent, AuditPage, AuditPosition, AuditQuery, Caller, Credential,
+    FieldError, Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier, QueryExplanation,
+    RefusalCause, ReportOutcome, StoreState, TokenBackup, TokenError, TokenFreshness, TokenInfo,
+    TokenName, TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use nilhaven_http::{
@@ -21,7 +21,7 @@ use nilhaven_protocol::member::{AggregatorAddress, KeyState, MemberNode};
 use nilhaven_protocol::message::Allowance;
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::MILLISECOND;
-use nilhaven_store::{FenceError, StoreError, Unavailability};
+use nilhaven_store::{AuditKey, FenceError, StoreError, Unavailability};
 use uuid::Uuid;
 
 use crate::attestation::describe_wait;
@@ -426,6 +426,24 @@ impl MemberBackend for Node {
             .request_rescoring()
             .await
             .map_err(convert_write_error)
+    }
+
+    async fn record_audit_event(&self, event: AuditEvent) -> Result<(), Unavailable> {
+        let key = AuditKey::derive(self.fingerprint_key.as_bytes());
+        (self.store.record_audit_event(event, &key).await).map_err(convert_read_error)
+    }
+
+    async fn read_audit_page(&self, query: AuditQuery) -> Result<AuditPage, Unavailable> {
+        let key = AuditKey::derive(self.fingerprint_key.as_bytes());
+        (self.store.read_audit_page(query, &key).await).map_err(convert_read_error)
+    }
+
+    async fn prune_audit_log(
+        &self,
+        through: AuditPosition,
+    ) -> Result<Option<AuditPosition>, ReportError> {
+        self.select_write_path(false).await?;
+        (self.store.prune_audit_log(through).await).map_err(convert_write_error)
     }
 
     async fn create_token(

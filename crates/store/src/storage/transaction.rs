@@ -256,6 +256,12 @@ impl<'a> Transaction<'a> {
             Operation::Compact => Ok(Outcome::Compact {
                 log_index: self.request_compaction(),
             }),
+            Operation::Audit(record) => self
+                .append_audit_entry(record)
+                .map(|()| Outcome::Applied(true)),
+            Operation::PruneAudit(through) => {
+                self.prune_audit_entries(*through).map(Outcome::Applied)
+            }
             Operation::ChangeApiToken(change) => {
                 Ok(Outcome::ChangeApiToken(self.change_api_token(*change)))
             }

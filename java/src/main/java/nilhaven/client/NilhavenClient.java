@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -28,15 +29,21 @@ import java.util.stream.Stream;
 public final class NilhavenClient implements AutoCloseable {
     private final List<HttpTransport> transports;
     private final NodePool pool;
-    private final Executor workers = ThreadEventLoop.createWorkerPool();
+    private final Executor workers;
     private final RetryPolicy queryPolicy;
     private final RetryPolicy reportPolicy;
     private final int provisionalRefusalRetries;
     /** The calls in progress. Its lock also guards {@code isClosed}. */
-    private final Set<CompletableFuture<?>> calls = new HashSet<>();
-    private boolean isClosed;
+    private final Set<CompletableFuture<?>> calls;
+    private final AtomicBoolean isClosed;
+    /** Null if calls give no reason. */
+    private final String reason;
 
     NilhavenClient(ClientBuilder settings) {
+        workers = ThreadEventLoop.createWorkerPool();
+        calls = new HashSet<>();
+        isClosed = new AtomicBoolean();
+        reason = null;
         transports = settings.urls.stream()
                 .map(url -> new HttpTransport(url, settings.token, settings.sslContext, workers))
                 .toList();
@@ -48,6 +55,18 @@ public final class NilhavenClient implements AutoCloseable {
         provisionalRefusalRetries = settings.provisionalRefusalRetries;
     }
 
+    private NilhavenClient(NilhavenClient source, String reason) {
+        transports = source.transports;
+        pool = source.pool;
+        workers = source.workers;
+        queryPolicy = source.queryPolicy;
+        reportPolicy = source.reportPolicy;
+        provisionalRefusalRetries = source.provisionalRefusalRetries;
+        calls = source.calls;
+        isClosed = source.isClosed;
+        this.reason = reason;
+    }
+
     /**
      * Returns a builder with the default settings.
      *
@@ -56,6 +75,11 @@ public final class NilhavenClient implements AutoCloseable {
      */
     public static ClientBuilder builder(List<String> urls, String token) {
         return new ClientBuilder(urls, token);
+    }
+
+    /** Returns a view of this client whose calls give {@code reason} to the audit log. Closing either closes both. */
+    public NilhavenClient withReason(String reason) {
+        return new NilhavenClient(this, Objects.requireNonNull(reason, "reason"));
     }
 
     /**
@@ -251,7 +275,7 @@ public final class NilhavenClient implements AutoCloseable {
     public void close() {
         CompletableFuture<Void> remaining;
         synchronized (calls) {
-            isClosed = true;
+            isClosed.set(true);
             remaining = CompletableFuture.allOf(calls.toArray(new CompletableFuture<?>[0]));
         }
         remaining.exceptionally(error -> null).join();
@@ -308,10 +332,10 @@ public final class NilhavenClient implements AutoCloseable {
         RetryPolicy policy = request.isQuery() ? queryPolicy : reportPolicy;
         CompletableFuture<T> call;
         synchronized (calls) {
-            if (isClosed) {
+            if (isClosed.get()) {
                 throw new IllegalStateException("the client is closed");
             }
-            call = new Call<>(pool, request, policy, provisionalRefusalRetries).start();
+            call = new Call<>(pool, request.withReason(reason), policy, provisionalRefusalRetries).start();
             calls.add(call);
         }
         call.whenComplete((value, error) -> {

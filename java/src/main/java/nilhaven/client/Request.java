@@ -1,5 +1,7 @@
 package nilhaven.client;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
@@ -24,6 +26,15 @@ record Request<T>(
 
     static <T> Request<T> of(String method, String path, JsonObject body, Function<JsonObject, T> decoder) {
         return new Request<>(method, path, Map.of(), body == null ? null : JsonWriter.formatValue(body), decoder, null);
+    }
+
+    /** Returns this request with {@code reason} for the audit log. Queries and a null reason change nothing. */
+    Request<T> withReason(String reason) {
+        if (reason == null || isQuery()) {
+            return this;
+        }
+        String value = URLEncoder.encode(reason, StandardCharsets.UTF_8).replace("+", "%20");
+        return new Request<>(method, path, Map.of("Nilhaven-Reason", value), body, decoder, queryId);
     }
 
     boolean isQuery() {

@@ -11,6 +11,9 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -57,6 +60,27 @@ public final class NilhavenClientTest {
         release.complete(null);
         server.stop(0);
         threads.shutdownNow();
+    }
+
+    /** Answers every retraction, and returns the values of their header {@code name}. */
+    private List<String> recordHeaders(String name) {
+        List<String> values = Collections.synchronizedList(new ArrayList<>());
+        server.createContext("/v1/reports/", exchange -> {
+            values.add(exchange.getRequestHeaders().getFirst(name));
+            byte[] body = "{\"report_id\": \"case-1\", \"outcome\": \"retracted\"}".getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        return values;
+    }
+
+    @Test(timeout = TIMEOUT_MS)
+    public void onlyTheViewSendsItsReason() {
+        List<String> reasons = recordHeaders("Nilhaven-Reason");
+        client.withReason("Pr\u00fcfung 1+1").retractReport("case-1");
+        client.retractReport("case-1");
+        assertEquals(Arrays.asList("Pr%C3%BCfung%201%2B1", null), reasons.stream().distinct().toList());
     }
 
     @Test(timeout = TIMEOUT_MS)
