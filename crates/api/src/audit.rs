@@ -54,6 +54,9 @@ define_actions! {
     RevokeToken = "revoke_token";
     ExportTokens = "export_tokens";
     RestoreTokens = "restore_tokens";
+    OpenDispute = "open_dispute";
+    DecideDispute = "decide_dispute";
+    IssueBackupKey = "issue_backup_key";
     PruneAudit = "prune_audit";
 }
 

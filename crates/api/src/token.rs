@@ -263,7 +263,9 @@ pub enum TokenError {
     #[error("no token has this name")]
     NotFound,
     /// The revocation would leave no token that can create others.
-    #[error("this is the last token with the scope admin that has not expired; create another one first")]
+    #[error(
+        "this is the last token with the scope admin that has not expired; create another one first"
+    )]
     LastAdmin,
     /// The new token's expiry time has passed.
     #[error("this time has passed")]

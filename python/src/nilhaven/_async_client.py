@@ -12,8 +12,8 @@ from typing import Literal, TypeVar
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
-from ._disputes import Decision, Dispute, IncomingDispute, decode_dispute, decode_incoming_dispute
 from ._audit import AuditPage, create_reason_headers, decode_audit_page
+from ._disputes import Decision, Dispute, IncomingDispute, decode_dispute, decode_incoming_dispute
 from ._failover import NodePool, RetryPolicy
 from ._loop_pools import LoopPools
 from ._models import (

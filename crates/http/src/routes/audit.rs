@@ -35,19 +35,23 @@ impl Requester {
 }
 
 impl PendingEntry {
-    /// A single ID also becomes the detail, unless it has the form of an identifier.
+    /// A single ID is also the entry's reference.
     pub(super) fn with_reports<'a>(
         mut self,
         report_ids: impl IntoIterator<Item = &'a String>,
     ) -> Self {
-        self.0.report_ids = report_ids.into_iter().cloned().collect();
-        if let [report_id] = &self.0.report_ids[..]
-            && !contains_identifier(report_id)
-        {
-            self.0.detail = Some(report_id.clone());
+        let report_ids = Vec::from_iter(report_ids.into_iter().cloned());
+        if let [report_id] = &report_ids[..] {
+            self = self.with_reference(report_id);
         }
-        let report_count = self.0.report_ids.len();
-        self.with_report_count(report_count)
+        (self.0.report_count, self.0.report_ids) = (report_ids.len() as u32, report_ids);
+        self
+    }
+
+    /// Makes an ID that the caller has chosen the detail, unless it contains an identifier.
+    pub(super) fn with_reference(mut self, reference: &str) -> Self {
+        self.0.detail = (!contains_identifier(reference)).then(|| reference.to_owned());
+        self
     }
 
     pub(super) fn with_report_count(mut self, report_count: usize) -> Self {

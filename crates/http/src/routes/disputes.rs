@@ -3,7 +3,7 @@
 use hyper::{Method, StatusCode, Uri};
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_DISPUTES_PER_DAY, MAX_PAGE_DISPUTES};
 use nilhaven_api::{
-    DecisionRequest, DisputePage, DisputeRequest, FieldError, ProblemCode, Scope,
+    AuditAction, DecisionRequest, DisputePage, DisputeRequest, FieldError, ProblemCode, Scope,
     validate_dispute_id,
 };
 
@@ -79,6 +79,10 @@ async fn open_dispute<B: MemberBackend>(
     let request: DisputeRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     let dispute = request.validate()?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, dispute_id = ?dispute.dispute_id, "dispute requested");
+    let entry = caller
+        .audit(AuditAction::OpenDispute)
+        .with_reference(&dispute.dispute_id);
+    entry.record(backend).await?;
     let conflict = FieldError::new(
         "dispute_id",
         "this ID belongs to a dispute with another identifier or review_period_s; use a new ID",
@@ -140,12 +144,22 @@ async fn decide_dispute<B: MemberBackend>(
     let DecisionRequest { decision } = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     let id = parse_incoming_id("id", segment)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id = segment, decision = decision.as_str(), "dispute decision requested");
+    let detail = format!("{segment} {}", decision.as_str());
+    let entry = caller
+        .audit(AuditAction::DecideDispute)
+        .with_detail(&detail);
+    entry.record(backend).await?;
     let conflict = FieldError::new(
         "decision",
         "the dispute has a later decision, in the order suspend, uphold, retract",
     );
     let dispute = (backend.decide_dispute(id, decision).await)
         .map_err(|error| convert_error(error, conflict.with_code(ProblemCode::DecisionConflict)))?;
+    // Only the result says which reports the decision concerns.
+    let entry = caller
+        .audit(AuditAction::DecideDispute)
+        .with_reports(&dispute.report_ids);
+    entry.with_detail(detail).record(backend).await?;
     Ok(create_json_response(&dispute))
 }
 

@@ -309,6 +309,8 @@ impl<B: MemberBackend> ReportRoutes<B> {
             })?;
         }
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_ids, "restore of retractions requested");
+        let entry = caller.audit(AuditAction::Retract).with_reports(&report_ids);
+        entry.record(&*self.backend).await?;
         self.backend.restore_retractions(report_ids).await?;
         let retracted = id_count as u64;
         Ok(create_json_response(&RetractionRestoreReceipt {

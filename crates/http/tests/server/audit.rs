@@ -52,6 +52,21 @@ fn list_requests() -> Vec<(&'static str, Value, &'static str)> {
             json!({"expired_before": "2025-01-05T09:30:00Z"}),
             "purge",
         ),
+        (
+            "POST /v1/retraction-restores",
+            json!({"report_ids": ["case-1"]}),
+            "retract",
+        ),
+        (
+            "POST /v1/disputes",
+            json!({"dispute_id": "d-1", "identifier": identifier}),
+            "open_dispute",
+        ),
+        (
+            "PUT /v1/incoming-disputes/abababababababababababababababababababab/decision",
+            json!({"decision": "uphold"}),
+            "decide_dispute",
+        ),
         ("POST /v1/compactions", json!({}), "compact"),
         ("POST /v1/rescorings", json!({}), "rescore"),
         ("POST /v1/loss-acceptances", json!({}), "accept_loss"),

@@ -429,12 +429,12 @@ impl MemberBackend for Node {
     }
 
     async fn record_audit_event(&self, event: AuditEvent) -> Result<(), Unavailable> {
-        let key = AuditKey::derive(self.fingerprint_key.as_bytes());
+        let key = AuditKey::derive(&self.get_member_secret());
         (self.store.record_audit_event(event, &key).await).map_err(convert_read_error)
     }
 
     async fn read_audit_page(&self, query: AuditQuery) -> Result<AuditPage, Unavailable> {
-        let key = AuditKey::derive(self.fingerprint_key.as_bytes());
+        let key = AuditKey::derive(&self.get_member_secret());
         (self.store.read_audit_page(query, &key).await).map_err(convert_read_error)
     }
 

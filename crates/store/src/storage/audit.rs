@@ -5,12 +5,11 @@ use std::io;
 use jiff::Timestamp;
 use nilhaven_api::limits::MAX_PAGE_AUDIT_ENTRIES;
 use nilhaven_api::{AuditEntry, AuditHash, AuditPage, AuditPosition, AuditQuery};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::state::State;
 use super::transaction::Transaction;
-use crate::codec::{create_corruption_error, decode, encode};
+use crate::codec::{create_corruption_error, encode};
 
 const BOUNDS_KEY: &[u8] = b"j";
 /// Bounds the duration of one transaction.
@@ -79,16 +78,8 @@ fn create_entry_key(sequence: u64) -> Vec<u8> {
 }
 
 impl Transaction<'_> {
-    /// Reads a row, as of this transaction's changes.
-    pub(super) fn read_row<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        match self.pending_rows.get(key) {
-            Some(value) => value.as_deref().map(decode).transpose(),
-            None => self.state.read_value(key),
-        }
-    }
-
     pub(super) fn append_audit_entry(&mut self, record: &AuditRecord) -> io::Result<()> {
-        let mut bounds: Bounds = self.read_row(BOUNDS_KEY)?.unwrap_or_default();
+        let mut bounds: Bounds = self.read_value(BOUNDS_KEY)?.unwrap_or_default();
         let sequence = bounds.head.sequence + 1;
         let mut row = AuditRow {
             unix_time_ms: self.unix_time_ms,
@@ -107,12 +98,12 @@ impl Transaction<'_> {
 
     /// Deletes the oldest entries up to `through`. Returns `false` if that entry is not in this log.
     pub(super) fn prune_audit_entries(&mut self, through: AuditPosition) -> io::Result<bool> {
-        let mut bounds: Bounds = self.read_row(BOUNDS_KEY)?.unwrap_or_default();
+        let mut bounds: Bounds = self.read_value(BOUNDS_KEY)?.unwrap_or_default();
         if through.sequence < bounds.pruned.sequence || through == bounds.pruned {
             return Ok(true);
         }
         let read_hash = |sequence| {
-            let row: Option<AuditRow> = self.read_row(&create_entry_key(sequence))?;
+            let row: Option<AuditRow> = self.read_value(&create_entry_key(sequence))?;
             io::Result::Ok(row.map(|row| AuditHash(row.hash)))
         };
         if read_hash(through.sequence)? != Some(through.hash) {
