@@ -60,7 +60,7 @@ For 40 members, the median of 1,000 alternating calls on Zen 5, in us:
 | **one vector** | 20.8 | 27.5 | 57.9 | 131 |
 
 The AES rounds are only a third of the cipher's loop. Padded inputs, loops of constant length and aligned buffers removed its mismatched loads and stores,
-added as much setup, and showed no gain.
+added as much setup, and showed no gain. A [later attempt](compute-cost.md) gained 35%.
 
 ## Share conversion
 

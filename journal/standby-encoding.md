@@ -51,7 +51,7 @@ Ranges of the three medians, in ns per token:
 
 Holders encrypt 24 AES blocks per token instead of 62. **Decoding is three times slower**, because it evaluates 10 checks for 127 masks
 in each of 8 slots. That is 0.6 cores at 60,000 queries/s with ten members absent, instead of 0.2; hashing, TLS and the kernel handle
-a third of the bytes. Bit-slicing the eight slots into AVX2 registers might halve it, and was not tried.
+a third of the bytes. Bit-slicing the eight slots into AVX2 registers might halve it, and was not tried then. Vector lanes [later](compute-cost.md) cut it to 41%.
 
 With 350 million entries, once, at a load average of 80: 1,978,376,400 bytes (5.65 per entry), built in 70 s on one thread. A lookup and
 its words then took 369 ns in batches of 138. Sorting entries by segment before peeling builds 30 million in 6.1 to 8.0 s of wall
