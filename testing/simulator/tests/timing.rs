@@ -157,11 +157,7 @@ fn known_issue_noisy_machines_miss_their_target_at_the_peak() {
 
 #[test]
 fn short_pauses_of_noisy_coordinators_lose_few_queries() {
-    let load = Load {
-        pauses: get_load("short-pauses", SCALE).pauses,
-        ..get_load("noisy", SCALE)
-    };
-    let summary = measure_load(&load, SEED_COUNT);
+    let summary = measure_named_load("pauses-of-noisy");
     check_service(&summary, 0.999, 0.99);
     check_overloaded_refusals(&summary);
 }

@@ -142,6 +142,11 @@ impl Pacing {
         self.get_base_interval() * (signal.clamp(low, high) - low) / (high - low)
     }
 
+    /// Returns whether cores are so scarce that optional work would soon cause a queue.
+    pub fn lacks_idle_cores(&self) -> bool {
+        self.get_growth() > self.get_base_interval() / 2
+    }
+
     /// Returns the detour that a query may take so that fewer coordinators send batches. It is 0 unless cores are scarce.
     pub fn get_concentration_time(&self) -> Micros {
         self.get_growth()

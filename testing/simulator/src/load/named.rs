@@ -49,6 +49,10 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         }),
         ..quiet.clone()
     };
+    let noisy_pauses = Load {
+        pauses: short_pauses.pauses,
+        ..noisy.clone()
+    };
     let maintenance = Load {
         absent_member_count: 10,
         slow_member_count: 2,
@@ -120,6 +124,7 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
             with_failure(Failure::IsolateAggregators(1)).with_sites(&UNITED_STATES),
         ),
         ("noisy", noisy.clone()),
+        ("pauses-of-noisy", noisy_pauses),
         ("near-capacity", noisy.clone().with_rate(HIGH_RATE)),
         ("packet-loss", lossy),
         (

@@ -128,6 +128,7 @@ impl Request {
     pub fn handle_job_output(
         &mut self,
         output: RequestOutput,
+        has_spare_capacity: bool,
         now: Micros,
     ) -> Result<(), AggregatorAddress> {
         self.identifiers = output.identifiers;
@@ -149,7 +150,8 @@ impl Request {
                     expires_at: now + timeout,
                     elements,
                 };
-                Stage::Evaluating(blinds, Evaluation::new(message))
+                let needs_spare = has_spare_capacity && self.purpose == Purpose::Query;
+                Stage::Evaluating(blinds, Evaluation::new(message, needs_spare))
             }
             JobResult::Expired => Stage::Expired,
             JobResult::Finalized(Err(Some(server))) => {

@@ -11,7 +11,7 @@ use crate::consortium::{Consortium, Version, Versions};
 use crate::member::links::Links;
 use crate::message::{Evaluate, MemberMessage, Message, Status};
 use crate::time::{MILLISECOND, Now, SECOND};
-use crate::timing::{GATEWAY_TIMEOUT, Pacing};
+use crate::timing::{GATEWAY_TIMEOUT, MAX_MARGIN, Pacing, ThreadWaits};
 
 const LOCAL_NODE: NodeId = NodeId::Member {
     member: MemberId(0),
@@ -383,4 +383,70 @@ fn a_repeated_lookup_waits_for_the_token_whose_first_request_has_expired() {
     let (now, context) = (fixture.now, &mut fixture.context);
     (fixture.tokenizer).request_tokens(ticket, &identifiers, Purpose::Query, now, context);
     assert_eq!(fixture.wait_for_tokens(), expected);
+}
+
+/// Starts a request for `purpose`, and returns the servers that it asks first.
+fn list_asked_servers(fixture: &mut Fixture, purpose: Purpose) -> Vec<u8> {
+    fixture.paused_servers = Vec::from_iter((0..5).map(get_address));
+    fixture.request_tokens(0..1, purpose);
+    fixture.run_step();
+    let requests = fixture.unanswered_requests.iter();
+    Vec::from_iter(requests.map(|(server, _)| server.aggregator))
+}
+
+#[test]
+fn only_a_query_asks_a_spare_server() {
+    for (purpose, server_count) in [
+        (Purpose::Query, 4),
+        (Purpose::Report, 3),
+        (Purpose::Import, 3),
+    ] {
+        let mut fixture = Fixture::new(5);
+        fixture.run_for(SECOND);
+        let servers = list_asked_servers(&mut fixture, purpose);
+        assert_eq!(servers.len(), server_count, "servers = {servers:?}");
+    }
+}
+
+#[test]
+fn no_spare_server_is_asked_while_a_queue_stands() {
+    let mut fixture = Fixture::new(5);
+    fixture.run_for(SECOND);
+    let congestion = &mut fixture.context.congestion;
+    congestion.observe_evaluation(0, fixture.now);
+    for _ in 0..20 {
+        fixture.now += STEP_TIME;
+        congestion.observe_evaluation(5 * STEP_TIME, fixture.now);
+    }
+    congestion.update_window(0, fixture.now);
+    assert_eq!(list_asked_servers(&mut fixture, Purpose::Query), [0, 1, 2]);
+}
+
+#[test]
+fn no_spare_server_is_asked_while_cores_are_scarce() {
+    let mut fixture = Fixture::new(5);
+    fixture.run_for(SECOND);
+    fixture.context.pacing.observe_waits(ThreadWaits {
+        contention_percent: 60,
+        ..ThreadWaits::default()
+    });
+    assert_eq!(list_asked_servers(&mut fixture, Purpose::Query), [0, 1, 2]);
+}
+
+#[test]
+fn a_silent_server_costs_a_query_no_round_trip_and_becomes_suspect() {
+    let mut fixture = Fixture::new(5);
+    fixture.run_for(SECOND);
+    fixture.paused_servers = vec![get_address(0)];
+    let started_at = fixture.now;
+    assert!(fixture.check_tokens(0..1, Purpose::Query));
+    assert_eq!(fixture.now - started_at, 2 * STEP_TIME);
+
+    fixture.request_tokens(1..2, Purpose::Query);
+    fixture.run_step();
+    (fixture.tokenizer).handle_timeout(&mut fixture.context, fixture.now);
+    let suspects = Vec::from_iter((0..5).filter(|&aggregator| {
+        (fixture.context.links).is_suspect(get_address(aggregator), fixture.now + 2 * MAX_MARGIN)
+    }));
+    assert_eq!(suspects, [0]);
 }

@@ -125,7 +125,6 @@ impl CongestionController {
     }
 
     /// See [`AdmissionFilter::has_spare_capacity`].
-    #[cfg_attr(not(test), allow(dead_code, reason = "for redundant requests"))]
     pub fn has_spare_capacity(&self) -> bool {
         self.filter.has_spare_capacity()
     }
