@@ -7,6 +7,7 @@ mod links;
 mod log_check;
 mod node;
 mod opening;
+mod outcomes;
 mod responder;
 mod routes;
 mod siblings;
