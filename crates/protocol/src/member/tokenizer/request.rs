@@ -170,7 +170,13 @@ impl Request {
             Stage::Unsent => self.start_blinding(context, now),
             Stage::InJob => {}
             Stage::Evaluating(blinds, mut evaluation) => {
-                match evaluation.poll(&mut context.links, now, &mut context.outbox) {
+                let has_spare_capacity = context.congestion.has_spare_capacity();
+                match evaluation.poll(
+                    &mut context.links,
+                    has_spare_capacity,
+                    now,
+                    &mut context.outbox,
+                ) {
                     Some(Ok(partials)) => self.start_finalizing(blinds, partials, context, now),
                     Some(Err(rejection)) => return Progress::Finished(Err(rejection)),
                     None => {
