@@ -1,4 +1,4 @@
-//! The estimators of the query path: a minimum, a standing delay and a quantile.
+//! The estimators of the query path: a minimum, a standing delay, a quantile and an upper bound.
 
 use super::{MAX_MARGIN, MIN_MARGIN, QUERY_DEADLINE};
 use crate::time::{Micros, SECOND};
@@ -125,6 +125,39 @@ impl Margin {
     }
 }
 
+/// A time that about one sample in several hundred exceeds, from the smoothed mean and deviation.
+///
+/// Unlike a [`Margin`], it follows a change within a few dozen samples, in both directions.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct UpperBound {
+    mean: f64,
+    deviation: f64,
+}
+
+impl UpperBound {
+    const DEVIATION_FACTOR: f64 = 6.0;
+    /// The weight of a new sample.
+    const GAIN: f64 = 1.0 / 32.0;
+
+    pub fn new(initial: Micros) -> Self {
+        Self {
+            mean: initial as f64 / 3.0,
+            deviation: initial as f64 * 2.0 / 3.0 / Self::DEVIATION_FACTOR,
+        }
+    }
+
+    /// Takes `time`, which counts as at most [`MAX_MARGIN`].
+    pub fn add_sample(&mut self, time: Micros) {
+        let error = time.min(MAX_MARGIN) as f64 - self.mean;
+        self.mean += Self::GAIN * error;
+        self.deviation += Self::GAIN * (error.abs() - self.deviation);
+    }
+
+    pub fn get(&self) -> Micros {
+        (self.mean + Self::DEVIATION_FACTOR * self.deviation) as Micros
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -167,6 +200,20 @@ mod tests {
         assert_eq!(add_samples(delay, 0..1_000, 30), 30);
         add_samples(delay, 1_000..2_001, 30);
         assert_eq!(add_samples(delay, 2_001..3_000, 30), 0);
+    }
+
+    #[test]
+    fn an_upper_bound_follows_the_jitter_in_both_directions() {
+        let mut bound = UpperBound::new(28 * MILLISECOND);
+        let mut add_samples = |times_ms: [u64; 2]| {
+            for time_ms in times_ms.repeat(100) {
+                bound.add_sample(time_ms * MILLISECOND);
+            }
+            bound.get() / MILLISECOND
+        };
+        assert_eq!(add_samples([4, 6]), 11);
+        assert_eq!(add_samples([4, 14]), 39);
+        assert_eq!(add_samples([4, 6]), 11);
     }
 
     #[test]

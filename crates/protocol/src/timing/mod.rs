@@ -1,7 +1,7 @@
 //! The timing model of the query path.
 //!
 //! - This file derives every fixed duration from the deadline.
-//! - [`estimators`] has the three ways in which a node measures time.
+//! - [`estimators`] has the four ways in which a node measures time.
 //! - [`Pacing`] sets the intervals of steps, frames and batches. Only scarce cores lengthen them.
 //! - A [`Schedule`] gives the slots of one stream of batches to the coordinators. Gateways align their ticks with it.
 //! - [`congestion`] has the one controller that refuses queries.
