@@ -37,7 +37,7 @@ def expect_failure(name, is_race=False):
 
 REPRODUCTIONS = [
     # The longest scripts start first.
-    expect_failure("near_coordinator_misses_deadline", is_race=True),
+    pytest.param("near_coordinator_misses_deadline"),  # Fixed, so its promise must hold.
     expect_failure("expired_report_of_covered_member"),
     # The spent budget depends on which batches overlap.
     expect_failure("repeated_identifiers_pass_budget_check", is_race=True),
