@@ -1,4 +1,4 @@
-# Queries are refused if each aggregator is slow to other members (open)
+# Queries are refused if each aggregator is slow to other members
 
 **Found by** the independent tester of the routing fixes, a model.
 
@@ -15,4 +15,6 @@ successor, which preempts no coordinator that it still hears.
 **Rejected without a trial.** Gateways could avoid a coordinator after its `TooFewResponders`. The same rejection keeps sums complete while a removal spreads, so they would
 seek out the coordinator that does not know of it yet. Both fixes need a new message: one that releases the promises, or one that names the cause.
 
-**Test.** `known_issue_gateways_use_coordinators_whose_near_members_form_no_cohorts` in the simulator.
+**Fix.** The rejected option, with the exception that it needed: [routing by outcome](routing-by-outcome.md).
+
+**Test.** `gateways_avoid_coordinators_whose_near_members_form_no_cohorts` in the simulator.

@@ -12,7 +12,7 @@ With it cut off from one uncovered member, 206 of 222 got an incomplete `clear` 
 **Tests.** `a_near_aggregator_that_reaches_fewer_than_k_members_is_avoided` and `a_near_aggregator_that_does_not_reach_an_uncovered_member_is_avoided` in the simulator, at 40, 50 and 60 ms.
 Before the fix, 120 and 30 of their 240 queries had the expected outcome at 40 ms.
 
-**Cost.** A gateway that is over 77.5 ms from every coordinator with full reach still prefers a near one, even if that reaches fewer than k members. A status does not say how many it reaches.
+**Cost.** A gateway that is over 77.5 ms from every coordinator with full reach still prefers a near one, unless its [queries are refused](routing-by-outcome.md) there. Incomplete verdicts do not move it.
 
 **The early refusal** of [queries whose links exceed the deadline](bug-impossible-query-refused-late.md) uses another estimate, from baselines and half of the submission's round trip.
 On 14 simulated networks with round trips of up to 40 to 60 ms, each with two scoring distributions, the number of verdicts was the same with and without it.

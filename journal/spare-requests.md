@@ -1,10 +1,8 @@
 # A spare OPRF server, and a backup node for batches
 
-The code that is not in the product yet is in [spare-requests.patch](patches/spare-requests.patch).
+The spare server is in the product. The backup node was a prototype that only compiled; commit 5d4d36f0 has it in `journal/patches/spare-requests.patch`.
 
-Neither change is in the product. The first was simulated, and the second only compiles. **No test has run on either.**
-
-## A spare OPRF server
+## A spare OPRF server: the prototype
 
 A gateway asks exactly t servers, so one late server costs a margin of at least 8 ms and a second round trip.
 
@@ -38,12 +36,31 @@ rose from 1.4 to 3.0%. Neither is explained.
 The limit has no monotonic effect, so expect about .998, not .999. **The delay hardly sheds anything:** at 45,000/s the spare still costs 23% more cores.
 `SurplusReplies` shows no clear gain; delete it unless more seeds show one.
 
-What remains:
+## A spare OPRF server: the product
 
-1. Use `CongestionController::has_spare_capacity` in place of `get_window().is_none()`, and build: the experiment's switches were removed after the last build.
-2. Add unit tests of the spare and its shedding. `late_reply_to_a_previous_attempt_does_not_exclude_a_correct_server` expects a report to hedge with two servers, and will probably fail.
-3. Compare with the unchanged code on new seeds, on the overload loads and on real processes. The cost works against the target for CPU time.
-4. Restore 0.9999 in `noisy_machines_cause_no_harmful_takeover_at_the_peak`, delete its expected failure, and update docs/protocol.md.
+Seeds 0 to 23, scale 16, against the unchanged code:
+
+| variant | `noisy`: verdicts | complete | cores | isolation: lost | complete |
+|---|---|---|---|---|---|
+| no spare | .99994 | .9928 | 5.1 | 203 | .9390 |
+| a spare, with `SurplusReplies` | .99994 | .9958 | 5.5 | 178 | .9542 |
+| a spare (chosen) | .99994 | .9965 | 5.5 | 176 | .9487 |
+
+The spare halves the incomplete verdicts for 8% more CPU time, and does not measurably change the losses. The prototype's worse isolation was chance.
+`SurplusReplies` gained nothing and was deleted. A server that owes a reply to a finished request is suspect 50 ms after that is late, unless it replies to another.
+
+The spare is shed while the congestion controller sees no spare capacity, and while the intervals have over half of their growth. The second signal comes before a queue does, so a
+shared machine's highest rate does not pay for spares.
+
+**A wrong guess.** The spare was blamed when `twice_the_capacity_is_refused_instead_of_queued` failed. The cause was the removal of the rule of two servers: it drains
+the hedge budget without always asking a server, and hedges only harm an overload. Verdicts in the first second of 11,000 queries/s on four cores, 3 to 8 seeds:
+
+| variant | without a spare | with |
+|---|---|---|
+| the unchanged code | 3,922 | |
+| without the rule of two servers | 2,723 | 2,381 |
+| with that rule again | 3,750 | 3,770 |
+| and no hedge of an unsuspected server while a queue stands (chosen) | 4,230 | 4,190 |
 
 ## A member's nodes hedge among themselves
 
