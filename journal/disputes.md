@@ -33,3 +33,10 @@ survive the loss of two aggregators, and give the disputer one final count and n
 - **A second vote under the same masks**, after a loss of disks, would show a relay whether the bits changed. The nonce is frozen with the bits.
 - **A member that offers another's notice** after a relay's restart would get its count. The label is a hash of the disputer's ID and of a salt that only relays see.
 - **A late retry of `suspend`** after `uphold` would clear a flag. Decisions only move forward: suspended, upheld, retracted.
+
+## Lists for the console
+
+| list | chosen | rejected, and why |
+|---|---|---|
+| recent reports | A ring of the 10,000 latest IDs, one row for 32. The bound also lets the scope `read` use it. | A row for every report: disk for 2 billion identifiers, and a second export. The order of `confirmed_at`: a backfill, and an old case that is filed today would not appear. |
+| flagged queries | Each node copies the body of a flagged query to 8 MiB of memory, and a read merges the nodes' lists. | The replicated store: a write for each flagged query, 5,000 a second on a hot identifier, and queried identifiers on disk. |

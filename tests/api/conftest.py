@@ -2,10 +2,13 @@
 
 import json
 import os
+import re
+import shutil
 import subprocess
 
 import pytest
 from cluster import Cluster, wait_until
+from playwright.sync_api import sync_playwright
 
 CLUSTER_OPTIONS = [
     "--members=6",
@@ -30,3 +33,29 @@ def cluster(tmp_path_factory):
             yield Cluster(json.loads(cluster_file.read_text()))
         finally:
             launcher.terminate()
+
+
+@pytest.fixture(scope="module")
+def browser():
+    executable = shutil.which("chromium")
+    assert executable, "the console tests need chromium on PATH"
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=executable)
+
+
+@pytest.fixture
+def page(browser):
+    """A page on which a script error or a content security policy violation fails the test."""
+    errors = []
+    page = browser.new_page()
+
+    def record_error(entry):
+        # Chromium also logs the failed requests that some tests cause on purpose.
+        if entry.type == "error" and not re.search(r"status of (4\d\d|503)|net::ERR_", entry.text):
+            errors.append(entry.text)
+
+    page.on("pageerror", lambda error: errors.append(error.message))
+    page.on("console", record_error)
+    yield page
+    page.close()
+    assert errors == []

@@ -5,7 +5,6 @@ import json
 import os
 import random
 import re
-import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -13,72 +12,10 @@ from decimal import Decimal
 
 import pytest
 from cluster import pause_nodes, wait_until
-from playwright.sync_api import expect, sync_playwright
+from console import MARKUP, fill_identifier, fill_report_id, save_report, sign_in, submit_until
+from playwright.sync_api import expect
 
 from nilhaven import Client, Identifier, Report, RetryPolicy
-
-MARKUP = "<img src=x onerror=alert(1)>"
-
-expect.set_options(timeout=30_000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    executable = shutil.which("chromium")
-    assert executable, "the console tests need chromium on PATH"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable)
-
-
-@pytest.fixture
-def page(browser):
-    """A page on which a script error or a content security policy violation fails the test."""
-    errors = []
-    page = browser.new_page()
-
-    def record_error(entry):
-        # Chromium also logs the failed requests that some tests cause on purpose.
-        if entry.type == "error" and not re.search(r"status of (4\d\d|503)|net::ERR_", entry.text):
-            errors.append(entry.text)
-
-    page.on("pageerror", lambda error: errors.append(error.message))
-    page.on("console", record_error)
-    yield page
-    page.close()
-    assert errors == []
-
-
-def sign_in(page, node, token=None):
-    page.goto(node.url)
-    page.get_by_label("API token").fill(token or node.token)
-    page.get_by_role("button", name="Sign in").click()
-
-
-def fill_identifier(form, identifier_type, value, index=0):
-    form.get_by_label("Identifier type").nth(index).select_option(identifier_type)
-    form.get_by_label("Identifier value").nth(index).fill(value)
-
-
-def submit_until(form, expected_text):
-    """Repeats the submission, since a loaded machine may cause a refusal or a 503."""
-
-    def submit_form():
-        form.locator(".primary").click()
-        expect(form.locator(".result")).not_to_be_empty()
-        expect(form.locator(".primary")).to_be_enabled()
-        return re.search(expected_text, form.locator(".result").inner_text(), re.DOTALL)
-
-    wait_until(submit_form)
-
-
-def save_report(node, report_id, email):
-    report = {
-        "report_id": report_id,
-        "identifiers": [{"type": "email", "value": email}],
-        "category": "mule_account",
-        "confirmed_at": datetime.now(UTC).isoformat(),
-    }
-    wait_until(lambda: node.send_request("POST", "/v1/reports", report).ok)
 
 
 def wait_until_covered(node):
@@ -111,7 +48,7 @@ def test_report_at_one_member_shows_in_a_query_at_another(cluster, page):
     sign_in(page, cluster.members[1][0])
     form = page.locator("#report-form")
     fill_identifier(form, "iban", "GB82 WEST 1234 5698 7654 32")
-    form.get_by_label("Report ID").fill(" case-1 ")
+    fill_report_id(form, " case-1 ")
     form.get_by_label("Loss").fill("1250")
     form.get_by_label("Currency").fill("gbp")
     submit_until(form, r"(Saved|Already saved).*loss 1,250\.00 GBP")
@@ -259,7 +196,7 @@ def test_confirmation_time_is_the_first_submission_time(cluster, page):
     sign_in(page, node)
     form = page.locator("#report-form")
     fill_identifier(form, "device", "d-2")
-    form.get_by_label("Report ID").fill("case-2")
+    fill_report_id(form, "case-2")
     page.clock.set_fixed_time(submission_time)
     page.route("**/v1/reports", drop_response, times=1)
     submit_until(form, "The node is unreachable. The outcome is unknown")
@@ -273,7 +210,7 @@ def test_resubmission_after_a_reload_is_a_duplicate(cluster, page):
     def submit_report(device, expected_text):
         page.reload()
         fill_identifier(form, "device", device)
-        form.get_by_label("Report ID").fill("case-reload")
+        fill_report_id(form, "case-reload")
         submit_until(form, expected_text)
         return node.send_request("GET", "/v1/reports/case-reload").json()
 
@@ -294,7 +231,7 @@ def test_resubmission_without_the_read_scope_is_a_duplicate(cluster, page):
     created = node.send_request("POST", "/v1/tokens", {"name": "repeat", "scopes": ["submit"]})
     sign_in(page, node, token=created.json()["token"])
     fill_identifier(form, "email", "other@mail.net")
-    form.get_by_label("Report ID").fill("case-repeat")
+    fill_report_id(form, "case-repeat")
     submit_until(form, "^Report ID: ")
     fill_identifier(form, "email", "repeat@mail.net")
     submit_until(form, "^Already saved")
@@ -313,7 +250,7 @@ def test_resubmission_without_the_read_scope_suggests_no_new_id(cluster, page):
     created = node.send_request("POST", "/v1/tokens", {"name": "intake", "scopes": ["submit"]})
     sign_in(page, node, token=created.json()["token"])
     fill_identifier(form, "email", "submit@mail.net")
-    form.get_by_label("Report ID").fill("case-submit")
+    fill_report_id(form, "case-submit")
     submit_until(form, "^Report ID: a report with this ID is already saved.*scope read$")
 
 
@@ -322,7 +259,7 @@ def test_rejected_submission_does_not_set_the_confirmation_time(cluster, page):
     submission_time = datetime.now(UTC).replace(microsecond=0)
     sign_in(page, node)
     fill_identifier(form, "device", "d-6")
-    form.get_by_label("Report ID").fill("case-rejected")
+    fill_report_id(form, "case-rejected")
     form.get_by_label("Confirmed at").fill("2999-01-01T00:00")
     page.clock.set_fixed_time(submission_time - timedelta(hours=3))
     submit_until(form, "^Confirmed at: .*future")
@@ -342,7 +279,7 @@ def test_amount_is_in_major_units(cluster, page, invalid_amount, amount, currenc
     sign_in(page, node)
     form = page.locator("#report-form")
     fill_identifier(form, "device", "d-3")
-    form.get_by_label("Report ID").fill(currency)
+    fill_report_id(form, currency)
     form.get_by_label("Currency").fill(currency)
     form.get_by_label("Loss").fill(invalid_amount)
     submit_until(form, f"^Loss: expected {currency}")
@@ -377,7 +314,7 @@ def test_report_is_found_and_retracted_after_confirmation(cluster, page):
 
     form = page.locator("#report-form")
     fill_identifier(form, "email", "mule@mail.net")
-    form.get_by_label("Report ID").fill("2027/7#a")
+    fill_report_id(form, "2027/7#a")
     submit_until(form, "^Report ID: this ID was retracted")
 
 
@@ -460,7 +397,7 @@ def test_user_text_is_not_interpreted_as_markup(cluster, page):
     sign_in(page, cluster.members[0][0])
     report_form, query_form = page.locator("#report-form"), page.locator("#query-form")
     fill_identifier(report_form, "device", MARKUP)
-    report_form.get_by_label("Report ID").fill(MARKUP)
+    fill_report_id(report_form, MARKUP)
     submit_until(report_form, re.escape(MARKUP))
     fill_identifier(query_form, "device", MARKUP)
     submit_until(query_form, re.escape(MARKUP))
@@ -619,7 +556,7 @@ def test_saving_a_report_clears_the_search_result(cluster, page):
     fill_identifier(search_form, "email", "fresh@mail.net")
     submit_until(search_form, "has 0 reports")
     fill_identifier(report_form, "email", "fresh@mail.net")
-    report_form.get_by_label("Report ID").fill("fresh")
+    fill_report_id(report_form, "fresh")
     submit_until(report_form, "[Ss]aved.*counts in verdicts")
     assert search_form.locator(".result").inner_text() == ""
 

@@ -81,8 +81,8 @@ class PythonDriver:
                 return saved.pop("report") | saved
             case "retract_report":
                 return client.retract_report(**fields)
-            case "list_reports":
-                return [saved.report.report_id for saved in client.list_reports()]
+            case "list_reports" | "list_recent_reports":
+                return [saved.report.report_id for saved in getattr(client, operation)()]
             case "search_reports":
                 return [
                     saved.report.report_id for saved in client.search_reports(Identifier(**fields))

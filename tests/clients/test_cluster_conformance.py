@@ -117,6 +117,7 @@ def test_batches_are_listed_and_searched_across_pages(driver, members):
     listed_ids = driver.run_operation("list_reports")
     assert [item for item in listed_ids if item.startswith(driver.language)] == report_ids
     assert driver.run_operation("search_reports", **email) == report_ids
+    assert driver.run_operation("list_recent_reports")[:1001] == report_ids[::-1]
 
 
 def test_invalid_requests_name_the_cause(driver, members):

@@ -11,6 +11,7 @@ mod dispute;
 mod erasure;
 mod explanation;
 mod fault;
+mod flagged_query;
 mod history;
 mod identifier;
 pub mod limits;
@@ -45,6 +46,7 @@ pub use erasure::{
 };
 pub use explanation::{PaymentReference, QueryAttempt, QueryExplanation};
 pub use fault::{Fault, FaultCause};
+pub use flagged_query::{FlaggedIdentifier, FlaggedQuery, FlaggedQueryPage};
 pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};
 pub use identifier::{
     Identifier, Role, check_identifier_count, normalize_identifier, normalize_identifiers,

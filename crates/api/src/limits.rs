@@ -49,3 +49,7 @@ pub const MAX_PAGE_DISPUTES: usize = 200;
 pub const MAX_PAGE_AUDIT_ENTRIES: usize = 1000;
 /// Most characters in the reason for a request.
 pub const MAX_REASON_CHARACTERS: usize = 200;
+/// The number of the newest saves that `GET /v1/reports?order=newest` reaches.
+pub const MAX_RECENT_REPORTS: u64 = 10_000;
+/// Most queries in one page of `GET /v1/flagged-queries`, and the default page size.
+pub const MAX_PAGE_FLAGGED_QUERIES: usize = 200;

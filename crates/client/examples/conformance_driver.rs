@@ -79,6 +79,9 @@ async fn run_operation(
         "get_report" => json!(client.get_report(report_id).await?),
         "retract_report" => json!(client.retract_report(report_id).await?.outcome),
         "list_reports" => list_ids(async |after| client.list_reports(after, 1000).await).await?,
+        "list_recent_reports" => {
+            list_ids(async |after| client.list_recent_reports(after, 1000).await).await?
+        }
         "search_reports" => {
             list_ids(async |after| {
                 let search = json!({"identifier": fields, "after": after});

@@ -22,6 +22,19 @@ impl Client {
             .await
     }
 
+    /// Returns up to `limit` of the member's 10,000 latest saves, newest first. `after` is the previous
+    /// page's `next_after`.
+    pub async fn list_recent_reports(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<ReportPage, ClientError> {
+        let request = Request::new(Method::GET, "v1/reports")
+            .with_parameter("order", "newest")
+            .with_parameter("after", after.unwrap_or_default());
+        self.execute(request.with_parameter("limit", limit)).await
+    }
+
     /// Retracts one page of expired reports. The count omits any attempt whose response was lost.
     pub async fn purge_reports(&self, purge: &PurgeRequest) -> Result<PurgeResponse, ClientError> {
         self.execute(Request::new(Method::POST, "v1/report-purges").with_json(purge))

@@ -27,6 +27,13 @@ export function parseAmount(amountText, currencyText) {
   return { amount_minor: amountMinor, currency };
 }
 
+/** Returns the text from which `parseAmount` gives `amountMinor`, if it knows `currency`. */
+export function formatMajorUnits({ amount_minor: amountMinor, currency }) {
+  const exponent = exponents.get(currency) ?? 0;
+  const digits = String(amountMinor).padStart(exponent + 1, "0");
+  return exponent ? `${digits.slice(0, -exponent)}.${digits.slice(-exponent)}` : digits;
+}
+
 export function formatAmount({ amount_minor: amountMinor, currency }) {
   const exponent = exponents.get(currency);
   if (exponent === undefined) return `${amountMinor} minor units of ${currency}`;

@@ -1,6 +1,6 @@
 // Runs a form's requests, and shows their results and errors.
 
-import { ConnectionError } from "./api.js";
+import { ConnectionError, FieldError } from "./api.js";
 import { createElement } from "./dom.js";
 
 const RETRYABLE_CODES = ["not_saved", "not_ready", "overloaded", "quota_exceeded"];
@@ -17,13 +17,30 @@ function findInput(form, field) {
   return { input: inputs[index], label };
 }
 
-/** Marks the input that caused `error`, if there is one, and returns the error's text. */
+export function parseId(input) {
+  const id = input.value.trim();
+  if (!id) throw new FieldError(input.name, "must not be blank");
+  return id;
+}
+
+/** Marks `input` as invalid, and shows `message` in its row if it is part of an identifier. Without one, it is valid. */
+function setInputError(input, message) {
+  const row = input.closest(".identifier");
+  row?.querySelector(".field-error")?.remove();
+  for (const element of row?.querySelectorAll("[aria-invalid]") ?? [input]) element.removeAttribute("aria-invalid");
+  if (!message) return;
+  input.setAttribute("aria-invalid", "true");
+  row?.append(createElement("p", "field-error", message));
+}
+
+/** Marks the input that caused `error`, if there is one, and returns an element with the error's text. */
 export function markError(form, error) {
   const { input, label } = error.field ? findInput(form, error.field) : {};
-  if (input) {
-    input.setAttribute("aria-invalid", "true");
-    return `${label}: ${error.message}`;
-  }
+  if (input) setInputError(input, error.message);
+  return createElement("p", "error", input ? `${label}: ${error.message}` : describeError(error));
+}
+
+export function describeError(error) {
   if (error instanceof ConnectionError) return `${error.message} The outcome is unknown; a retry is safe.`;
   if (error.code === "forbidden") {
     return `Not permitted: ${error.message}. Sign out, and sign in with a token that has this scope.`;
@@ -36,21 +53,25 @@ export function markError(form, error) {
  * Shows the elements that `sendRequest` returns as the result of `form`. The form is disabled
  * meanwhile, so a result never appears beside newer input.
  */
-export async function runRequest(form, progressText, sendRequest) {
+async function runRequest(form, progressText, sendRequest) {
   const [fieldset, result] = [form.querySelector("fieldset"), form.querySelector(".result")];
   const previousFocus = document.activeElement;
-  for (const input of form.elements) input.removeAttribute("aria-invalid");
+  clearInputErrors(form);
   result.replaceChildren(createElement("p", "note", progressText));
   result.focus();
   fieldset.disabled = true;
   try {
     result.replaceChildren(...(await sendRequest(form)));
   } catch (error) {
-    result.replaceChildren(createElement("p", "error", markError(form, error)));
+    result.replaceChildren(...(error.errors ?? [error]).map((cause) => markError(form, cause)));
   }
   fieldset.disabled = false;
   // Otherwise the user has moved to another part of the page.
   if (document.activeElement === result) (form.querySelector("[aria-invalid]") ?? previousFocus).focus();
+}
+
+function clearInputErrors(form) {
+  for (const input of form.querySelectorAll("[aria-invalid]")) setInputError(input);
 }
 
 export function clearResult(form) {
@@ -69,9 +90,10 @@ function rejectMultilineText(form, event) {
 export function initializeForm(form, progressText, sendRequest) {
   for (const type of ["paste", "drop"]) form.addEventListener(type, (event) => rejectMultilineText(form, event));
   form.addEventListener("input", (event) => {
-    event.target.removeAttribute("aria-invalid");
+    setInputError(event.target);
     clearResult(form);
   });
+  form.addEventListener("reset", () => clearInputErrors(form));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     runRequest(form, progressText, sendRequest);

@@ -1,6 +1,6 @@
 // Reads identifiers from the rows of a form, and shows them as the node normalizes them.
 
-import { callApi } from "./api.js";
+import { ProblemError, callApi } from "./api.js";
 import { createElement, createOptions, formatName } from "./dom.js";
 
 const HINTS = {
@@ -20,8 +20,11 @@ function showInputsOfType(row) {
   value.placeholder = HINTS[type.value] ?? "";
 }
 
-/** Gives `form` one row. Its add button, if any, appends up to `maxCount` rows in total. */
-export function initializeIdentifiers(form, types, maxCount = 1) {
+/**
+ * Gives `form` one row. Its add button, if any, appends up to `maxCount` rows in total.
+ * Returns a function that replaces the rows with those of a list of identifiers.
+ */
+export function initializeIdentifiers(form, types, maxCount = 1, { hasRoles = false } = {}) {
   const list = form.querySelector(".identifiers");
   const addButton = form.querySelector(".add-identifier");
   const handleRowChange = (focusedRow) => {
@@ -29,10 +32,12 @@ export function initializeIdentifiers(form, types, maxCount = 1) {
     getInputs(focusedRow)[0].focus();
     form.dispatchEvent(new Event("input"));
   };
-  const createRow = () => {
+  const createRow = (identifier) => {
     const row = document.getElementById("identifier-row").content.firstElementChild.cloneNode(true);
-    const [type] = getInputs(row);
+    const [type, value, , isVictim] = getInputs(row);
     type.append(...createOptions(types));
+    if (!hasRoles) isVictim.parentElement.remove();
+    if (identifier) [type.value, value.value, isVictim.checked] = [identifier.type, identifier.value, identifier.role === "victim"];
     type.addEventListener("change", () => showInputsOfType(row));
     showInputsOfType(row);
     row.querySelector("button").addEventListener("click", (event) => {
@@ -44,18 +49,27 @@ export function initializeIdentifiers(form, types, maxCount = 1) {
     });
     return row;
   };
-  list.append(createRow());
-  if (!addButton) return;
-  addButton.addEventListener("click", () => handleRowChange(list.appendChild(createRow())));
-  form.addEventListener("reset", () => {
-    list.replaceChildren(createRow());
-    addButton.disabled = false;
-  });
+  const setRows = (identifiers = [undefined]) => {
+    list.replaceChildren(...identifiers.map((identifier) => createRow(identifier)));
+    if (addButton) addButton.disabled = identifiers.length >= maxCount;
+  };
+  setRows();
+  addButton?.addEventListener("click", () => handleRowChange(list.appendChild(createRow())));
+  form.addEventListener("reset", () => setRows());
+  return setRows;
 }
 
-/** Returns the normalized form of each of `identifiers`, or null for an invalid one. */
-export async function normalizeIdentifiers(identifiers) {
-  return (await callApi("POST", "/v1/normalizations", { body: { identifiers } })).identifiers;
+/**
+ * Returns the normalized form of each of `identifiers`, or null for an invalid one. If one is invalid and not
+ * `isTolerated(identifier, normalizedList)`, it throws an `AggregateError` with the causes of all such.
+ */
+export async function checkIdentifiers(identifiers, isTolerated) {
+  const body = { identifiers: identifiers.map(({ role, ...rest }) => rest) };
+  const { identifiers: normalized, errors } = await callApi("POST", "/v1/normalizations", { body });
+  const invalid = identifiers.filter((_, index) => !normalized[index]);
+  const causes = errors.filter((_, index) => !isTolerated(invalid[index], normalized));
+  if (causes.length) throw new AggregateError(causes.map((cause) => new ProblemError(cause)));
+  return normalized;
 }
 
 export function createIdentifierText({ type, value, role }) {
@@ -66,6 +80,7 @@ export function createIdentifierText({ type, value, role }) {
 export function readIdentifiers(form) {
   return [...form.querySelectorAll(".identifier")].map((row) => {
     const [type, value, country] = [...getInputs(row)].map((input) => input.value);
-    return { type, value, country: (type === "phone" && country) || null };
+    const role = row.querySelector("[name=role]:checked")?.value;
+    return { type, value, country: (type === "phone" && country) || null, role };
   });
 }

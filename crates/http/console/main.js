@@ -3,10 +3,15 @@
 import { assessAggregatorService, renderAggregatorView } from "./aggregator.js";
 import { loadCurrencies } from "./amount.js";
 import { callApi, clearToken, getToken, setToken } from "./api.js";
+import { initializeDisputes } from "./disputes.js";
 import { createBadge, createElement, createTable, formatDuration, formatNumber, setChildren } from "./dom.js";
+import { initializeFlaggedQueries } from "./flagged_queries.js";
 import { assessMemberService, renderMemberView } from "./member.js";
+import { updatePolicy } from "./policy.js";
 import { initializeQueryForm } from "./query.js";
-import { initializeReportForms } from "./reports.js";
+import { initializeReportForm } from "./report_form.js";
+import { initializeRetractionDialog } from "./report_view.js";
+import { initializeReportLists } from "./reports.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 3000;
@@ -101,6 +106,7 @@ async function renderStatus() {
     const traffic = await callApi("GET", "/v1/traffic", { timeoutMs: POLL_TIMEOUT_MS });
     renderNode(status, assessMemberService(status, traffic));
     renderMemberView(status, traffic);
+    updatePolicy(status.manifest_version);
   } else {
     renderNode(status, assessAggregatorService(status));
     renderAggregatorView(status);
@@ -122,17 +128,21 @@ async function pollStatus() {
 }
 
 /** Takes the forms' choices and limits from the node's OpenAPI document. */
-async function initializeForms() {
-  const [{ components }] = await Promise.all([callApi("GET", "/openapi.json"), loadCurrencies()]);
+async function initializeForms(manifestVersion) {
+  const [{ components }] = await Promise.all([callApi("GET", "/openapi.json"), loadCurrencies(), updatePolicy(manifestVersion)]);
   initializeQueryForm(components.schemas);
-  initializeReportForms(components.schemas);
+  initializeReportForm(components.schemas);
+  initializeReportLists(components.schemas);
+  initializeRetractionDialog();
+  initializeDisputes(components.schemas);
+  initializeFlaggedQueries();
 }
 
 async function openConsole() {
   signInForm.inert = true;
   try {
-    const { role } = await callApi("GET", "/v1/status");
-    if (role === "member") await initializeForms();
+    const { role, manifest_version: manifestVersion } = await callApi("GET", "/v1/status");
+    if (role === "member") await initializeForms(manifestVersion);
     for (const element of document.querySelectorAll("[data-role]")) {
       if (element.dataset.role !== role) element.remove();
     }

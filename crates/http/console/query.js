@@ -1,11 +1,10 @@
 // The form that asks the consortium for a verdict.
 
 import { ProblemError, callApi } from "./api.js";
-import { createBadge, createElement, createTable, formatCount, formatName, formatTime } from "./dom.js";
+import { createBadge, createElement, createTable, formatCount, formatTime } from "./dom.js";
 import { initializeForm, markError } from "./forms.js";
-import { createIdentifierText, initializeIdentifiers, normalizeIdentifiers, readIdentifiers } from "./identifiers.js";
-
-const VERDICT_TONES = { clear: "success", suspicious: "warning", known_fraud: "danger" };
+import { checkIdentifiers, createIdentifierText, initializeIdentifiers, readIdentifiers } from "./identifiers.js";
+import { createVerdictBadge, explainResult } from "./policy.js";
 
 export function describeRefusal(cause, minResponders) {
   return {
@@ -13,12 +12,6 @@ export function describeRefusal(cause, minResponders) {
     quorum_unreachable: "no majority of the aggregators answered in time",
     overloaded: "this node or the aggregators are overloaded",
   }[cause];
-}
-
-/** A `clear` that omits members or identifiers may miss a report, and is never green. */
-function createVerdictBadge(verdict, isComplete) {
-  if (verdict === "clear" && !isComplete) return createBadge("neutral", "clear, incomplete");
-  return createBadge(VERDICT_TONES[verdict], formatName(verdict));
 }
 
 function describeMemberCounts({ complete, responders, members_counted: counted, member_count: total }) {
@@ -37,7 +30,8 @@ function createResultRow(entry, normalized, typed, isComplete) {
 
 async function submitQuery(form) {
   const identifiers = readIdentifiers(form);
-  const normalized = await normalizeIdentifiers(identifiers);
+  // The valid identifiers are queried, if there is one.
+  const normalized = await checkIdentifiers(identifiers, (_, list) => list.some(Boolean));
   const startMs = performance.now();
   const answer = await callApi("POST", "/v1/verdicts", { body: { identifiers, skip_invalid: true } });
   const elapsedMs = Math.round(performance.now() - startMs);
@@ -48,14 +42,17 @@ async function submitQuery(form) {
   }
   const errors = answer.identifiers
     .filter((entry) => entry.error)
-    .map((entry) => createElement("p", "error", markError(form, new ProblemError(entry.error))));
+    .map((entry) => markError(form, new ProblemError(entry.error)));
   const rows = answer.identifiers.map((entry, index) =>
     createResultRow(entry, normalized[index], identifiers[index], answer.complete),
   );
+  const worst = answer.identifiers.filter((entry) => entry.verdict === answer.verdict);
+  const explanations = new Set(worst.map(explainResult).filter(Boolean));
   const badge = createVerdictBadge(answer.verdict, answer.complete && errors.length === 0);
   return [
     createElement("p", "outcome", badge, describeMemberCounts(answer)),
     createTable(["Normalized identifier", "Verdict", "Flagged by", "Score sum"], rows),
+    ...[...explanations].map((text) => createElement("p", "note", text)),
     ...errors,
     footer,
   ];

@@ -127,6 +127,20 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
         })
     }
 
+    /// Returns where this node keeps its flagged queries.
+    fn get_flagged_log(&self) -> Option<&crate::FlaggedLog> {
+        None
+    }
+
+    /// Returns the `limit` newest flagged queries of all of the member's nodes whose IDs are below `after`.
+    fn list_flagged_queries(
+        &self,
+        _after: Option<Uuid>,
+        _limit: usize,
+    ) -> impl Future<Output = nilhaven_api::FlaggedQueryPage> + Send {
+        std::future::ready(Default::default())
+    }
+
     /// Saves reports durably, and returns one outcome per report, in order.
     fn save_reports(
         &self,
@@ -202,6 +216,16 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
         _limit: usize,
         _allows_unverified: bool,
     ) -> impl Future<Output = Result<Vec<SavedReport>, Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
+
+    /// Returns up to `limit` of the newest reports in reverse order of their saves, and the next page's `after`.
+    fn list_recent_reports(
+        &self,
+        _after: Option<u64>,
+        _limit: usize,
+        _allows_unverified: bool,
+    ) -> impl Future<Output = Result<(Vec<SavedReport>, Option<u64>), Unavailable>> + Send {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
 

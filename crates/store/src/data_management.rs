@@ -33,6 +33,17 @@ impl Store {
             .await
     }
 
+    /// Returns up to `limit` of the newest reports, in reverse order of their saves, and the `after` of the
+    /// next page. The result reflects every write acknowledged before the call.
+    pub async fn list_recent_reports(
+        &self,
+        after: Option<u64>,
+        limit: usize,
+    ) -> Result<(Vec<ReportRecord>, Option<u64>), StoreError> {
+        self.read_records(move |state| state.read_recent_reports(after, limit))
+            .await
+    }
+
     /// Retracts up to [`MAX_PURGE_REPORTS`] expired reports with an expiry time below `before_ms`,
     /// except those that a dispute has suspended.
     /// It fails while this node does not know the time, and at the first such report that expires

@@ -64,6 +64,7 @@ pub use handover::RelayCheck;
 pub use lease::LEASE_DURATION;
 pub use node::UnixClock;
 pub use publishing::{Changes, ShardScan, WriteGate};
+pub use query_traces::TraceRequest;
 pub use raft_types::LogPosition;
 pub use recovery::history::{
     HistoryError, HistoryIdentity, HistorySettings, Witness, WitnessSource,

@@ -216,6 +216,10 @@ class AsyncClient:
         """Yield the member's reports in the order of their IDs, fetching one page at a time."""
         return self._iterate_reports(create_export_request)
 
+    def list_recent_reports(self) -> AsyncIterator[SavedReport]:
+        """Yield the member's 10,000 latest saves, newest first, fetching one page at a time."""
+        return self._iterate_reports(create_recent_request)
+
     def search_reports(self, identifier: Identifier) -> AsyncIterator[SavedReport]:
         """Yield the member's reports on `identifier`, in the order of their IDs."""
         return self._iterate_reports(partial(create_search_request, identifier))
@@ -365,6 +369,11 @@ def get_provisional_cause(response: VerdictResponse | Refusal) -> RefusalCause |
 
 def create_export_request(after: str) -> Request[ReportPage]:
     return Request("GET", f"/v1/reports?{urlencode({'after': after})}", decode_report_page)
+
+
+def create_recent_request(after: str) -> Request[ReportPage]:
+    parameters = urlencode({"order": "newest", "after": after})
+    return Request("GET", f"/v1/reports?{parameters}", decode_report_page)
 
 
 def create_search_request(identifier: Identifier, after: str) -> Request[ReportPage]:

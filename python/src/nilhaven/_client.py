@@ -16,6 +16,7 @@ from ._async_client import (
     DEFAULT_REPORT_POLICY,
     AsyncClient,
     create_export_request,
+    create_recent_request,
     create_search_request,
 )
 from ._failover import RetryPolicy
@@ -210,6 +211,10 @@ class Client:
     def list_reports(self) -> Iterator[SavedReport]:
         """Yield the member's reports in the order of their IDs, fetching one page at a time."""
         return self._iterate_reports(create_export_request)
+
+    def list_recent_reports(self) -> Iterator[SavedReport]:
+        """Yield the member's 10,000 latest saves, newest first, fetching one page at a time."""
+        return self._iterate_reports(create_recent_request)
 
     def search_reports(self, identifier: Identifier) -> Iterator[SavedReport]:
         """Yield the member's reports on `identifier`, in the order of their IDs."""

@@ -171,6 +171,7 @@ pub(super) fn build_schemas() -> Value {
     let normalization = json!({"identifiers": describe_nonempty_array("UncheckedIdentifier", MAX_REPORT_IDENTIFIERS)});
     let normalized = json!({
         "identifiers": {"type": "array", "items": {"oneOf": [reference_schema("Identifier"), {"type": "null"}]}},
+        "errors": super::schemas::describe_array("IdentifierError"),
     });
     let purge = json!({
         "expired_before": describe_timestamp("Only reports with an earlier `expires_at` are purged."),

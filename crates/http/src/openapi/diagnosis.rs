@@ -1,11 +1,12 @@
 //! The operation that explains a query, and the schemas of explanations and faults.
 
 use nilhaven_api::ProblemCode::{InvalidRequest, NotFound};
-use nilhaven_api::limits::MAX_ID_CHARACTERS;
+use nilhaven_api::limits::{MAX_ID_CHARACTERS, MAX_PAGE_FLAGGED_QUERIES};
 use nilhaven_api::{FaultCause, Scope};
 use serde_json::{Value, json};
 
-use super::paths::Operation;
+use super::paths::{Operation, describe_parameter};
+use super::reference_schema;
 use super::schemas::{
     allow_null, describe_array, describe_count, describe_enum, describe_object, describe_request,
     describe_timestamp, describe_type,
@@ -24,9 +25,59 @@ pub(super) fn build_paths() -> Value {
         .with_body("PaymentReference")
         .with_json(200, "What the member's nodes remember.", "QueryExplanation")
         .with_problems(&[NotFound]);
+    let limit = json!({"type": "integer", "minimum": 1, "maximum": MAX_PAGE_FLAGGED_QUERIES});
+    let parameters = json!([
+        describe_parameter(
+            "after",
+            "The `next_after` of the previous page.",
+            describe_uuid()
+        ),
+        describe_parameter("limit", "Most queries in the page.", limit),
+    ]);
+    let list_flagged = Operation::new(
+        "listFlaggedQueries",
+        "List the member's flagged queries of the last 24 hours",
+    )
+    .with_scope(Scope::Read)
+    .with_field(
+        "security",
+        json!([{"bearer": ["query", "report"]}, {"bearer": ["query", "read"]}]),
+    )
+    .with_field("parameters", parameters)
+    .with_json(200, "One page, newest first.", "FlaggedQueryPage")
+    .with_problems(&[InvalidRequest]);
     json!({
+        "/v1/flagged-queries": {"get": list_flagged.build()},
         "/v1/queries/{query_id}": {"parameters": [parameter], "get": explain.build()},
         "/v1/query-searches": {"post": search.build()},
+    })
+}
+
+fn describe_uuid() -> Value {
+    json!({"type": "string", "format": "uuid"})
+}
+
+pub(super) fn build_flagged_schemas() -> Value {
+    let identifier = json!({
+        "identifier": reference_schema("Identifier"),
+        "result": reference_schema("IdentifierResult"),
+    });
+    let query = json!({
+        "query_id": describe_uuid(),
+        "created_at": describe_timestamp("The time in the query ID."),
+        "payment_id": allow_null(describe_type("string", "From the request.")),
+        "verdict": reference_schema("Verdict"),
+        "identifiers": describe_array("FlaggedIdentifier"),
+    });
+    let page = json!({
+        "queries": describe_array("FlaggedQuery"),
+        "next_after": allow_null(describe_uuid()),
+        "unreachable_nodes": {"type": "array", "items": {"type": "string"}},
+    });
+    json!({
+        "FlaggedIdentifier": describe_object(identifier, &[]),
+        "FlaggedQuery": describe_object(query, &[]),
+        "FlaggedQueryPage": describe_object(page, &[]),
     })
 }
 

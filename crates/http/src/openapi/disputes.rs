@@ -13,10 +13,12 @@ use super::schemas::{
 };
 
 fn describe_page_parameters(after_schema: &str) -> Vec<Value> {
-    let after = "The `next_after` of the previous page.";
+    let after = "The `next_after` of the previous page, or empty for the first.";
+    let after_schema =
+        json!({"anyOf": [reference_schema(after_schema), {"type": "string", "maxLength": 0}]});
     let limit = json!({"type": "integer", "minimum": 1, "maximum": MAX_PAGE_DISPUTES});
     vec![
-        describe_parameter("after", after, reference_schema(after_schema)),
+        describe_parameter("after", after, after_schema),
         describe_parameter("limit", "Most disputes in the page.", limit),
     ]
 }

@@ -203,6 +203,11 @@ fn build_report_paths() -> Value {
     let parameters = json!([
         describe_parameter("after", "The `next_after` of the previous page.", after),
         describe_parameter("limit", "Most report IDs in the page.", limit),
+        describe_parameter(
+            "order",
+            "List the latest saves, newest first. That needs only the scope `read`.",
+            json!({"type": "string", "enum": ["newest"]}),
+        ),
         describe_unverified_parameter(),
     ]);
     let export = Operation::new("exportReports", "List the member's reports in ID order")

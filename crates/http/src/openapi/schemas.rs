@@ -27,6 +27,7 @@ pub(super) fn build_schemas() -> Value {
         super::audit::build_schemas(),
         super::data_management::build_schemas(),
         super::diagnosis::build_schemas(),
+        super::diagnosis::build_flagged_schemas(),
         super::disputes::build_schemas(),
         super::staging::build_schemas(),
         build_status_schemas(),
@@ -218,7 +219,8 @@ fn build_query_schemas() -> Value {
         "IdentifierEntry": {
             "oneOf": [reference_schema("IdentifierResult"), reference_schema("SkippedIdentifier")],
         },
-        "SkippedIdentifier": describe_object(json!({"error": describe_object(error, &[])}), &[]),
+        "SkippedIdentifier": describe_object(json!({"error": reference_schema("IdentifierError")}), &[]),
+        "IdentifierError": describe_object(error, &[]),
         "IdentifierResult": describe_object(result, &["tampered"]),
         "Verdict": describe_enum(&[Verdict::Clear, Verdict::Suspicious, Verdict::KnownFraud]),
     })

@@ -46,6 +46,12 @@ const CONSOLE_FILES: &[(&str, &str, &str)] = &[
     embed_file!("main.js", JAVASCRIPT),
     embed_file!("member.js", JAVASCRIPT),
     embed_file!("query.js", JAVASCRIPT),
+    embed_file!("disputes.js", JAVASCRIPT),
+    embed_file!("flagged_queries.js", JAVASCRIPT),
+    embed_file!("lists.js", JAVASCRIPT),
+    embed_file!("policy.js", JAVASCRIPT),
+    embed_file!("report_form.js", JAVASCRIPT),
+    embed_file!("report_view.js", JAVASCRIPT),
     embed_file!("reports.js", JAVASCRIPT),
 ];
 

@@ -7,7 +7,7 @@ use nilhaven_api::{
     validate_dispute_id,
 };
 
-use super::authorization::{Access, Authorizer};
+use super::authorization::{Access, Authorizer, Requester};
 use super::reports::{decode_report_id, parse_flag};
 use super::{AUDIT_TARGET, Request, parse_integer, parse_parameters, reject_method};
 use crate::json::parse_json;
@@ -56,9 +56,7 @@ impl DisputeRoute {
             }
             (Self::IncomingList, &Method::GET) => {
                 let caller = authorize_read().await?;
-                let response = list_incoming_disputes(backend, request.uri()).await?;
-                tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "incoming disputes read");
-                Ok(response)
+                list_incoming_disputes(backend, caller, request.uri()).await
             }
             (Self::Decision(segment), &Method::PUT) => {
                 decide_dispute(backend, authorizer, &segment, request).await
@@ -123,6 +121,7 @@ async fn list_disputes(backend: &impl MemberBackend, uri: &Uri) -> Result<Respon
 
 async fn list_incoming_disputes(
     backend: &impl MemberBackend,
+    caller: Requester,
     uri: &Uri,
 ) -> Result<Response, Rejection> {
     let [after, limit, _] = parse_parameters(uri, ["after", "limit", "pending"])?;
@@ -131,6 +130,13 @@ async fn list_incoming_disputes(
     let (limit, only_pending) = (parse_limit(limit)?, parse_flag(uri, "pending")?);
     let disputes = (backend.list_incoming_disputes(after, limit + 1, only_pending)).await?;
     let page = build_page(disputes, limit, |dispute| dispute.id.clone());
+    // The first report of each dispute stands for the identifier that the page shows.
+    let report_ids = (page.disputes.iter()).filter_map(|dispute| dispute.report_ids.first());
+    let entry = caller.audit(AuditAction::Search).with_reports(report_ids);
+    entry
+        .with_detail("incoming disputes")
+        .record(backend)
+        .await?;
     Ok(create_json_response(&page))
 }
 

@@ -11,6 +11,7 @@ use super::authorization::{Access, split_request};
 use super::disputes::DisputeRoute;
 use super::node::NodeRoutes;
 use super::normalizations::normalize_request;
+use super::reports::recent::has_order;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
@@ -85,6 +86,18 @@ impl<B: MemberBackend> MemberRouter<B> {
                     .await?;
                 self.reports.save_report(caller, body).await
             }
+            (&Method::GET, "/v1/reports", _) if has_order(request.uri()) => {
+                let caller = authorize(Access::Read(Scope::Read)).await?;
+                self.reports
+                    .list_recent_reports(caller, request.uri())
+                    .await
+            }
+            (&Method::GET, "/v1/flagged-queries", _) => {
+                let caller = authorize(Access::Read(Scope::Read)).await?;
+                super::flagged_queries::list_flagged_queries(&*self.backend, caller, request.uri())
+                    .await
+            }
+            (_, "/v1/flagged-queries", _) => Ok(reject_method("GET, HEAD")),
             (&Method::GET, "/v1/reports", _) => {
                 let caller = authorize(Access::Read(Scope::Admin)).await?;
                 self.reports.export_reports(caller, request.uri()).await

@@ -9,6 +9,7 @@ mod backup_keys;
 mod disputes;
 mod erasure;
 mod explanations;
+mod flagged_queries;
 mod history;
 mod manifest_approval;
 mod member;

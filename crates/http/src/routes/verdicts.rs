@@ -60,7 +60,15 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         };
         self.record_outcome(&outcome, prepared.is_background, received_at);
         let response = build_response(prepared.query_id, outcome, prepared.skipped);
-        Ok(create_json_response(&response))
+        let http_response = create_json_response(&response);
+        if let QueryResponse::Verdict(response) = response
+            && response.verdict != Verdict::Clear
+            && !prepared.is_background
+            && let Some(log) = self.backend.get_flagged_log()
+        {
+            log.record_query(body, response);
+        }
+        Ok(http_response)
     }
 
     /// Answers a caller whose token may be revoked with `refusal`, without reading the identifiers.

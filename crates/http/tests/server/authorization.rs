@@ -24,6 +24,8 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/retraction-restores",
         "POST /v1/backup-keys",
         "POST /v1/compactions",
+        "POST /v1/disputes",
+        "PUT /v1/incoming-disputes/0/decision",
         "POST /v1/time-confirmations",
         "POST /v1/rescorings",
         "POST /v1/loss-acceptances",

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use anyhow::{Context, ensure};
 use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_client::api::{
-    Category, Identifier, ProblemCode, PurgeRequest, ReportOutcome, ReportReceipt, ReportRequest,
-    ReportSearchRequest, ReportState, Role,
+    Category, Identifier, ProblemCode, PurgeRequest, ReportOutcome, ReportReceipt, ReportRecord,
+    ReportRequest, ReportSearchRequest, ReportState, Role,
 };
 use nilhaven_client::{Client, ClientError};
 use nilhaven_import::{parse_category, parse_timestamp};
@@ -64,6 +64,12 @@ enum Action {
     Get { report_id: String },
     /// List your own reports on each identifier; with --json, one report per line.
     Search(IdentifierArgs),
+    /// List your latest reports, newest first; with --json, one report per line.
+    Recent {
+        /// The number of reports, up to 1,000.
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        limit: usize,
+    },
     /// Change the named fields of a saved report, in one step.
     Amend(Box<AmendArgs>),
     /// Change a report's own level.
@@ -103,6 +109,13 @@ pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
             Some(Action::Search(identifiers)) => {
                 return search_reports(&client, identifiers.into_identifiers()?, is_json).await;
             }
+            Some(Action::Recent { limit }) => {
+                let page = client.list_recent_reports(None, limit).await?;
+                if page.reports.is_empty() {
+                    eprintln!("no report found");
+                }
+                return (page.reports.iter()).try_for_each(|record| print_record(record, is_json));
+            }
             Some(Action::Purge { expired_before }) => {
                 return purge_reports(&client, expired_before, is_json).await;
             }
@@ -127,6 +140,22 @@ pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
     })
 }
 
+fn print_record(record: &ReportRecord, is_json: bool) -> anyhow::Result<()> {
+    let ReportRequest {
+        report_id,
+        category,
+        confirmed_at,
+        ..
+    } = &record.report;
+    let state = if record.state == ReportState::Live {
+        "live"
+    } else {
+        "expired"
+    };
+    let text = format!("{report_id}\t{state}\t{category}\t{confirmed_at}");
+    print_result(is_json, record, &text)
+}
+
 async fn search_reports(
     client: &Client,
     identifiers: Vec<Identifier>,
@@ -142,20 +171,8 @@ async fn search_reports(
         loop {
             let page = client.search_reports(&request).await?;
             for record in page.reports {
-                let ReportRequest {
-                    report_id,
-                    category,
-                    confirmed_at,
-                    ..
-                } = &record.report;
-                if printed_ids.insert(report_id.clone()) {
-                    let state = if record.state == ReportState::Live {
-                        "live"
-                    } else {
-                        "expired"
-                    };
-                    let text = format!("{report_id}\t{state}\t{category}\t{confirmed_at}");
-                    print_result(is_json, &record, &text)?;
+                if printed_ids.insert(record.report.report_id.clone()) {
+                    print_record(&record, is_json)?;
                 }
             }
             let Some(after) = page.next_after else { break };

@@ -268,6 +268,18 @@ impl MemberBackend for Node {
         self.gather_attempts(query_id).await
     }
 
+    fn get_flagged_log(&self) -> Option<&nilhaven_http::FlaggedLog> {
+        Some(&self.flagged_log)
+    }
+
+    async fn list_flagged_queries(
+        &self,
+        after: Option<Uuid>,
+        limit: usize,
+    ) -> nilhaven_api::FlaggedQueryPage {
+        self.gather_flagged_queries(after, limit).await
+    }
+
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
         self.run_query(query).await
     }
@@ -379,6 +391,18 @@ impl MemberBackend for Node {
         let records = self.store.export_reports(after, limit).await;
         let records = records.map_err(convert_read_error)?;
         Ok(self.convert_records(records).await)
+    }
+
+    async fn list_recent_reports(
+        &self,
+        after: Option<u64>,
+        limit: usize,
+        allows_unverified: bool,
+    ) -> Result<(Vec<SavedReport>, Option<u64>), Unavailable> {
+        self.check_history_for_read(allows_unverified).await?;
+        let page = self.store.list_recent_reports(after, limit).await;
+        let (records, next_after) = page.map_err(convert_read_error)?;
+        Ok((self.convert_records(records).await, next_after))
     }
 
     async fn search_reports(

@@ -18,7 +18,7 @@ const VERDICT_OUTCOME: &str = "verdict";
 const MAX_AGE_DIFFERENCE_MS: u64 = 2000;
 
 impl Node {
-    fn get_sibling_name(&self, number: u8) -> String {
+    pub fn get_sibling_name(&self, number: u8) -> String {
         let organization = self.name.rsplit_once('-').map_or("", |parts| parts.0);
         format!("{organization}-{number}")
     }
@@ -82,7 +82,8 @@ impl Node {
     pub async fn gather_attempts(&self, query_id: Uuid) -> QueryExplanation {
         let (mut received, mut served, mut unreachable_nodes) =
             (Vec::new(), Vec::new(), Vec::new());
-        for (number, reply) in self.store.fetch_query_traces(query_id.into_bytes()).await {
+        let request = nilhaven_store::TraceRequest::Attempts(query_id.into_bytes());
+        for (number, reply) in self.store.fetch_query_traces(request).await {
             let name = self.get_sibling_name(number);
             let Some(attempts) =
                 reply.and_then(|json| serde_json::from_slice::<Vec<QueryAttempt>>(&json).ok())

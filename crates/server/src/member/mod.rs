@@ -8,6 +8,7 @@ mod declines;
 mod disputes;
 mod explanation;
 mod faults;
+mod flagged_queries;
 mod history;
 mod host;
 mod import_budget;

@@ -13,7 +13,7 @@ use nilhaven_protocol::timing::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_publishing::timing::QUORUM_TIMEOUT;
 use nilhaven_scoring::DelaySampler;
-use nilhaven_store::{HistorySettings, Store, StoreConfig, StoreOptions};
+use nilhaven_store::{HistorySettings, Store, StoreConfig, StoreOptions, TraceRequest};
 use nilhaven_transport::Trust;
 use parking_lot::Mutex;
 
@@ -54,6 +54,7 @@ pub struct Node {
     pub admission_filter: Arc<AdmissionFilter>,
     pub allows_background_queries: bool,
     pub queries: Queries,
+    pub flagged_log: nilhaven_http::FlaggedLog,
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
     pub chunk_scheduler: ChunkScheduler,
     pub query_runtime: tokio::runtime::Handle,
@@ -178,6 +179,7 @@ impl Node {
             admission_filter,
             allows_background_queries: config.allow_background_queries,
             queries,
+            flagged_log: Default::default(),
             tokenizations: Arc::default(),
             chunk_scheduler: ChunkScheduler::default(),
             query_runtime: tokio::runtime::Handle::current(),
@@ -223,9 +225,17 @@ impl Node {
         node.connect_fence();
         node.start_dispute_tasks();
         let explainer = Arc::clone(&node);
-        node.store.set_trace_source(Arc::new(move |query_id| {
-            let attempts = explainer.list_local_attempts(QueryId(query_id));
-            serde_json::to_vec(&attempts).expect("API types have only string keys")
+        node.store.set_trace_source(Arc::new(move |request| {
+            let json = match request {
+                TraceRequest::Attempts(query_id) => {
+                    serde_json::to_vec(&explainer.list_local_attempts(QueryId(query_id)))
+                }
+                TraceRequest::FlaggedQueries { after, limit } => {
+                    let after = after.map(uuid::Uuid::from_bytes);
+                    serde_json::to_vec(&explainer.list_local_flagged_queries(after, limit))
+                }
+            };
+            json.expect("API types have only string keys")
         }));
         let checker = Arc::clone(&node);
         (node.store).set_relay_check(Arc::new(move || checker.can_reach_relays()));

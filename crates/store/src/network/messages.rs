@@ -84,7 +84,7 @@ pub(crate) enum Request {
     /// Asks for the API tokens and revocations that the receiver knows of.
     ApiTokens,
     /// The response is an `Option<Vec<u8>>` from the receiver's `TraceSource`.
-    QueryTraces([u8; 16]),
+    QueryTraces(crate::TraceRequest),
     /// The response is an `Option<Vec<u8>>` from the receiver's `ClockSource`.
     Clock,
     /// The response is the receiver's `Fitness`.

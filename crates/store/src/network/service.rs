@@ -73,9 +73,9 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             encode_reply(coordinator::create_node_report(node, &*node.get_replica()?).await)
         }
         Request::ApiTokens => encode_reply(Ok(get_known_tokens(node))),
-        Request::QueryTraces(query_id) => {
+        Request::QueryTraces(request) => {
             let source = node.trace_source.read().clone();
-            let search = move || source.map(|find_traces| find_traces(query_id));
+            let search = move || source.map(|find_traces| find_traces(request));
             let traces = tokio::task::spawn_blocking(search).await;
             encode_reply(Ok(traces.ok().flatten()))
         }

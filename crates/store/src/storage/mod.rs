@@ -24,6 +24,7 @@ mod pending_rows;
 pub(crate) mod quarantine;
 mod read_ahead;
 mod read_errors;
+mod recent;
 mod release_files;
 mod retokenization;
 mod rewritable;

@@ -27,6 +27,7 @@
 //! | `u`, token hash | the timeline and the scheduled reports of a token; see [`super::look_ahead`] |
 //! | `w`, table, ID | see [`super::disputes`] |
 //! | `x` | which erasures await a compaction |
+//! | `y` | see [`super::recent`] |
 //! | 255, random bytes | not replicated; see [`super::batch_sequence`] |
 
 use std::borrow::Cow;

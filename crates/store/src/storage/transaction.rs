@@ -271,6 +271,7 @@ impl<'a> Transaction<'a> {
             .iter()
             .map(apply_operation)
             .collect::<io::Result<_>>()?;
+        self.record_created_reports(&command.operations, &outcomes)?;
         let changes = [
             Outcome::Save(SaveOutcome::Created),
             Outcome::Save(SaveOutcome::Amended),

@@ -9,6 +9,7 @@ mod encryption;
 mod erasure;
 mod formats;
 mod large_transactions;
+mod recent;
 mod reference;
 mod service_floor;
 mod version_4;

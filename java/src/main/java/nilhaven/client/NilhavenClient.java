@@ -198,6 +198,16 @@ public final class NilhavenClient implements AutoCloseable {
         return executeAsync(Requests.forExport(after));
     }
 
+    /** Returns the member's 10,000 latest saves, newest first. The stream fetches one page at a time. */
+    public Stream<SavedReport> listRecentReports() {
+        return streamReports(Requests::forRecent);
+    }
+
+    /** Returns one page of {@link #listRecentReports}. {@code after} is null, or a {@link ReportPage#nextAfter}. */
+    public CompletableFuture<ReportPage> listRecentReportsAsync(String after) {
+        return executeAsync(Requests.forRecent(after));
+    }
+
     /** Like {@link #listReports}, but returns only the reports on {@code identifier}. */
     public Stream<SavedReport> searchReports(Identifier identifier) {
         return streamReports(after -> Requests.forSearch(identifier, after));

@@ -3,7 +3,7 @@ package nilhaven.client;
 import java.util.List;
 
 /**
- * Reports in the order of their IDs.
+ * One page of reports.
  *
  * @param nextAfter the {@code after} of the next page, or null on the last one
  */

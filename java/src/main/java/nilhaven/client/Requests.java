@@ -56,6 +56,11 @@ final class Requests {
         return Request.of("GET", "/v1/reports" + parameters, null, Responses::decodePage);
     }
 
+    static Request<ReportPage> forRecent(String after) {
+        String parameters = after == null ? "" : "&after=" + percentEncode("after", after);
+        return Request.of("GET", "/v1/reports?order=newest" + parameters, null, Responses::decodePage);
+    }
+
     static Request<ReportPage> forSearch(Identifier identifier, String after) {
         JsonObject body = JsonObject.EMPTY.with("identifier", encodeIdentifier(identifier));
         return Request.of("POST", "/v1/report-searches", body.withOptional("after", after), Responses::decodePage);

@@ -53,6 +53,7 @@ public final class ConformanceDriver {
             case "get_report" -> describeReport(client.getReport(fields.getString("report_id")));
             case "retract_report" -> client.retractReport(fields.getString("report_id"));
             case "list_reports" -> listIds(client.listReports());
+            case "list_recent_reports" -> listIds(client.listRecentReports());
             case "search_reports" -> listIds(client.searchReports(Responses.decodeIdentifier(fields)));
             case "open_dispute" -> describeDispute(client.openDispute(
                     fields.getString("dispute_id"),

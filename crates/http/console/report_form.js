@@ -1,0 +1,139 @@
+// The form that saves a new report, or edits a saved one.
+
+import { formatMajorUnits, parseAmount } from "./amount.js";
+import { FieldError, callApi } from "./api.js";
+import { createOptions } from "./dom.js";
+import { clearResult, initializeForm, parseId } from "./forms.js";
+import { checkIdentifiers, initializeIdentifiers, readIdentifiers } from "./identifiers.js";
+import { announceReportChange, createOutcome, createReportDetails, getReportPath, watchReportChanges } from "./report_view.js";
+
+const form = document.getElementById("report-form");
+const fields = form.elements;
+const NEW_REPORT_TITLE = form.querySelector("h2").textContent;
+/** The saved report that the form edits, with the texts that it has put in the fields. */
+let editing;
+let setIdentifiers;
+
+/** Formats `time` for a `datetime-local` input, which drops the seconds. */
+function formatLocalTime(time) {
+  const date = new Date(time ?? NaN);
+  if (Number.isNaN(date.getTime())) return "";
+  return new Date(date - date.getTimezoneOffset() * 60000).toISOString().slice(0, 16);
+}
+
+function setMode(newEditing) {
+  editing = newEditing;
+  form.querySelector("h2").textContent = editing ? "Edit a report" : NEW_REPORT_TITLE;
+  form.querySelector(".primary").textContent = editing ? "Save changes" : "Save report";
+  fields.cancel.hidden = !editing;
+  fields.report_id.readOnly = fields.confirmed_at.required = Boolean(editing);
+}
+
+/** Fills the form with the current revision of a report. */
+export async function editReport(reportId) {
+  const report = await callApi("GET", getReportPath(reportId));
+  // The API allows amounts that a JavaScript number would round.
+  if (!Number.isSafeInteger(report.amount_minor ?? 0)) throw new Error("its loss is too large for the console; use `nilhaven report amend`");
+  if (form.querySelector("fieldset").disabled) throw new Error("another report is being saved");
+  form.reset();
+  clearResult(form);
+  const texts = {
+    report_id: report.report_id,
+    category: report.category,
+    level: report.level ?? "",
+    amount: report.currency ? formatMajorUnits(report) : "",
+    currency: report.currency ?? "",
+    confirmed_at: formatLocalTime(report.confirmed_at),
+    expires_at: formatLocalTime(report.expires_at),
+  };
+  for (const name in texts) {
+    fields[name].value = texts[name];
+    texts[name] = fields[name].value;
+  }
+  setIdentifiers(report.identifiers);
+  setMode({ report, texts });
+  form.scrollIntoView({ block: "nearest" });
+  fields.category.focus();
+}
+
+/** A field that the user has not changed keeps its saved value, which can be more precise than its text. */
+const isUnchanged = (name) => editing?.texts[name] === fields[name].value;
+
+function readTime(name) {
+  if (isUnchanged(name)) return editing.report[name];
+  return fields[name].value ? new Date(fields[name].value).toISOString() : undefined;
+}
+
+function readAmount() {
+  if (!isUnchanged("amount") || !isUnchanged("currency")) return parseAmount(fields.amount.value, fields.currency.value);
+  return { amount_minor: editing.report.amount_minor, currency: editing.report.currency };
+}
+
+/** Saves `report`, and returns the outcome and, if known, the saved `confirmed_at`, which defaults to now. */
+async function saveReport(report, typedTime) {
+  const sendReport = async (time) => {
+    const body = { ...report, confirmed_at: time };
+    return { ...(await callApi("POST", "/v1/reports", { body })), confirmed_at: time };
+  };
+  let differsOnlyInTime;
+  try {
+    return await sendReport(new Date(typedTime || Date.now()).toISOString());
+  } catch (error) {
+    if (typedTime || error.code !== "report_id_conflict") throw error;
+    differsOnlyInTime = error.field === "confirmed_at";
+  }
+  // An earlier submission got its own default time. The node compares the rest of the content.
+  const saved = await callApi("GET", getReportPath(report.report_id)).catch((error) => {
+    if (error.code !== "forbidden") throw error;
+    if (differsOnlyInTime) return null;
+    const cause = "a report with this ID is already saved, perhaps by your earlier submission; comparing them needs the scope read";
+    throw new FieldError("report_id", cause);
+  });
+  return saved ? sendReport(saved.confirmed_at) : { outcome: "duplicate" };
+}
+
+async function amendReport(report) {
+  const body = { ...report, confirmed_at: readTime("confirmed_at"), revision: editing.report.revision + 1 };
+  try {
+    return { ...body, ...(await callApi("PUT", getReportPath(report.report_id), { body })) };
+  } catch (error) {
+    if (error.field !== "revision") throw error;
+    throw new Error("the report has changed since you opened it, and your changes are not saved; cancel, and edit it again");
+  }
+}
+
+async function submitReport() {
+  const reportId = editing?.report.report_id ?? parseId(fields.report_id);
+  const identifiers = readIdentifiers(form);
+  const optional = { ...readAmount(), expires_at: readTime("expires_at"), level: Number(fields.level.value) || undefined };
+  const report = { report_id: reportId, identifiers, category: fields.category.value, ...optional };
+  // A saved identifier stays valid, even if a new report could not have it.
+  const isSaved = ({ type, value }) => editing?.report.identifiers.some((saved) => saved.type === type && saved.value === value);
+  const normalized = await checkIdentifiers(identifiers, isSaved);
+  const writing = editing ? amendReport(report) : saveReport(report, fields.confirmed_at.value);
+  // Even a failed request can have saved it.
+  const { outcome, confirmed_at, revision } = await writing.finally(() => announceReportChange(form, [reportId]));
+  if (outcome === "retracted") {
+    throw new FieldError("report_id", "this ID was retracted, so the report is not saved; use a new ID");
+  }
+  const heading = editing
+    ? createOutcome("success", "Amended", reportId, "has changed in verdicts within 5 seconds.")
+    : createOutcome("success", outcome === "created" ? "Saved" : "Already saved", reportId, "counts in verdicts within 5 seconds.");
+  form.reset();
+  const shown = identifiers.map((typed, index) => ({ ...typed, ...normalized[index] }));
+  return [heading, createReportDetails({ ...report, confirmed_at, revision, identifiers: shown })];
+}
+
+export function initializeReportForm(schemas) {
+  const { category, identifiers } = schemas.ReportRequest.properties;
+  fields.category.append(...createOptions(category.enum));
+  setIdentifiers = initializeIdentifiers(form, schemas.Identifier.properties.type.enum, identifiers.maxItems, { hasRoles: true });
+  initializeForm(form, "Saving…", submitReport);
+  form.addEventListener("reset", () => setMode());
+  fields.cancel.addEventListener("click", () => {
+    form.reset();
+    clearResult(form);
+  });
+  // The result may still say that the report counts.
+  watchReportChanges(form, (reportIds) => reportIds.includes(form.querySelector(".outcome code")?.textContent) && clearResult(form));
+}

@@ -1,0 +1,50 @@
+"""Steps that the console's tests share."""
+
+import re
+from datetime import UTC, datetime
+
+from cluster import wait_until
+from playwright.sync_api import expect
+
+MARKUP = "<img src=x onerror=alert(1)>"
+
+expect.set_options(timeout=30_000)
+
+
+def sign_in(page, node, token=None):
+    page.goto(node.url)
+    page.get_by_label("API token").fill(token or node.token)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def fill_identifier(form, identifier_type, value, index=0):
+    form.get_by_label("Identifier type").nth(index).select_option(identifier_type)
+    form.get_by_label("Identifier value").nth(index).fill(value)
+
+
+def fill_report_id(form, report_id):
+    """Also chooses the category, which has no default."""
+    form.get_by_label("Report ID").fill(report_id)
+    form.get_by_label("Category").select_option("mule_account")
+
+
+def submit_until(form, expected_text):
+    """Repeats the submission, since a loaded machine may cause a refusal or a 503."""
+
+    def submit_form():
+        form.locator(".primary").click()
+        expect(form.locator(".result")).not_to_be_empty()
+        expect(form.locator(".primary")).to_be_enabled()
+        return re.search(expected_text, form.locator(".result").inner_text(), re.DOTALL)
+
+    wait_until(submit_form)
+
+
+def save_report(node, report_id, email, **fields):
+    report = {
+        "report_id": report_id,
+        "identifiers": [{"type": "email", "value": email}],
+        "category": "mule_account",
+        "confirmed_at": datetime.now(UTC).isoformat(),
+    }
+    wait_until(lambda: node.send_request("POST", "/v1/reports", report | fields).ok)
