@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// The time between two batches of a busy coordinator. The intervals of steps and frames are fractions of it.
     pub batch_interval_ms: u32,
-    /// The queries per second from which a committee with 40 members sends one stream of batches. It falls with
-    /// the square of the members. Slots save a quarter of the frames, but add 6 to 13 ms and make more verdicts
-    /// incomplete, so by default only large consortia use them. Lower it where cores are scarce (journal/rotation.md).
+    /// The queries per second of a committee from which its busy gateways group their queries by ticks.
+    pub min_tick_rate: u32,
+    /// The queries per second from which a committee with 40 members sends one stream of batches. It falls with the
+    /// cube of the members, and to 2/15 where nodes share their cores. Slots save an eighth of the CPU time, but add
+    /// 5 to 15 ms and make more verdicts incomplete while cores are idle (journal/rotation.md).
     pub min_rotation_rate: u32,
     /// The standing delay of a query's seven hops above which, if queries time out, gateways refuse part of their queries as `overloaded`.
     pub max_standing_delay_ms: u32,
@@ -28,6 +30,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_interval_ms: 8,
+            min_tick_rate: 40_000,
             min_rotation_rate: 150_000,
             max_standing_delay_ms: 25,
             max_forwarding_rate: 1_000,

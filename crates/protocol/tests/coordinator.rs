@@ -180,7 +180,6 @@ fn large_takeover_is_split_into_batches_that_members_accept() {
 #[test]
 fn status_with_more_round_trips_than_aggregators_is_refused() {
     let status = AggregatorMessage::Status(Status {
-        schedule: None,
         peer_round_trips: vec![None; 10],
         ..send_ping(&mut start_coordinator(), READY_AT)
     });

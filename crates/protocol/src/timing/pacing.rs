@@ -10,10 +10,14 @@ const LARGE_CONSORTIUM_SIZE: Micros = 80;
 
 /// The number of members up to which a slot has the configured length.
 const BASE_MEMBER_COUNT: f64 = 40.0;
-/// The same for a committee's queries per second.
-const BASE_QUERY_RATE: f64 = 24_000.0;
 /// The mean number of queries in a slot below which slots would save few batches.
 const MIN_QUERIES_PER_SLOT: u64 = 4;
+/// The percentage of the cores that other processes use, from which a node shares its machine with other nodes.
+const SHARED_CONTENTION_PERCENT: f64 = 25.0;
+/// The part of `min_rotation_rate` from which slots pay on such a machine, where all nodes' CPU time adds up.
+const SHARED_ROTATION_FRACTION: f64 = 2.0 / 15.0;
+/// A rotation ends only once its conditions are missed by this factor.
+const ROTATION_HYSTERESIS: f64 = 1.25;
 /// The spare time that slots leave for the opening's margin and for hedges.
 const SLOT_RESERVED_TIME: Micros = 5 * MIN_MARGIN;
 
@@ -87,7 +91,10 @@ pub struct ThreadWaits {
 pub struct Pacing {
     /// The node's current path times.
     pub path: PathTimes,
+    /// Whether this member node's queries wait for slots.
+    pub has_slots: bool,
     configured_interval: Micros,
+    min_tick_rate: u64,
     min_rotation_rate: f64,
     /// Smoothed.
     waits: ThreadWaits,
@@ -99,6 +106,8 @@ impl Pacing {
         Self {
             path: PathTimes::default(),
             waits: ThreadWaits::default(),
+            has_slots: false,
+            min_tick_rate: tuning.min_tick_rate.into(),
             min_rotation_rate: tuning.min_rotation_rate.into(),
             configured_interval: Micros::from(tuning.batch_interval_ms) * MILLISECOND,
         }
@@ -155,6 +164,8 @@ impl Pacing {
     /// Returns the time between two steps of a busy member node.
     pub fn get_member_interval(&self) -> Micros {
         let growth = (2 * self.get_wait_growth()).max(3 * self.get_contention_growth());
+        // In a rotation the inputs come in a few bursts for each slot, so longer steps add latency and save little.
+        let growth = if self.has_slots { growth / 4 } else { growth };
         (self.get_base_interval() + growth) / 8
     }
 
@@ -171,27 +182,44 @@ impl Pacing {
         (2 * self.get_base_interval() - self.get_contention_growth()) / 4
     }
 
+    /// Returns [`Status::tick_interval`](crate::message::Status::tick_interval) for a committee with `query_rate`
+    /// queries per second: 0 up to `min_tick_rate`, and the base interval from twice that.
+    pub fn get_tick_interval(&self, query_rate: u64) -> u16 {
+        let min_rate = self.min_tick_rate.max(1);
+        let interval = self.interpolate_growth(query_rate, [min_rate, 2 * min_rate]);
+        interval.try_into().unwrap_or(u16::MAX)
+    }
+
     /// Returns the time between two batches of a committee with `query_rate` queries per second, or `None` if
-    /// queries should not wait for slots.
+    /// queries should not wait for slots. `has_slots` says whether they do so now.
     ///
-    /// The wait grows with the length, and the CPU time with its inverse, so the best length follows the square
-    /// root of what a batch costs.
-    pub fn get_slot_length(&self, member_count: usize, query_rate: u64) -> Option<Micros> {
+    /// The wait grows with the length, and the CPU time with its inverse, so the length grows with the members.
+    /// It follows only their fourth root, because more batches then need time for a cover.
+    pub fn get_slot_length(
+        &self,
+        member_count: usize,
+        query_rate: u64,
+        has_slots: bool,
+    ) -> Option<Micros> {
         let member_factor = (member_count as f64 / BASE_MEMBER_COUNT).max(1.0);
-        if query_rate as f64 * member_factor.powi(2) < self.min_rotation_rate {
+        let tolerance = if has_slots { ROTATION_HYSTERESIS } else { 1.0 };
+        let mut min_rate = self.min_rotation_rate / member_factor.powi(3);
+        if tolerance * self.waits.contention_percent as f64 >= SHARED_CONTENTION_PERCENT {
+            min_rate *= SHARED_ROTATION_FRACTION;
+        }
+        if tolerance * (query_rate as f64) < min_rate {
             return None;
         }
-        let cost = member_factor * (query_rate as f64 / BASE_QUERY_RATE).max(1.0);
         let affordable = self
             .path
             .get_spare_time()
             .saturating_sub(SLOT_RESERVED_TIME)
             / 2;
-        let length = ((self.configured_interval as f64 * cost.sqrt()) as Micros)
+        let length = ((self.configured_interval as f64 * member_factor.powf(0.25)) as Micros)
             .min(affordable)
             .min(MAX_SLOT_LENGTH);
         (2 * length >= self.configured_interval
-            && length * query_rate >= MIN_QUERIES_PER_SLOT * SECOND)
+            && tolerance * (length * query_rate) as f64 >= (MIN_QUERIES_PER_SLOT * SECOND) as f64)
             .then_some(length)
     }
 
@@ -244,6 +272,39 @@ mod tests {
             intervals,
             [[1_000, 500, 4_000], [2_200, 700, 3_200], longest, longest]
         );
+    }
+
+    #[test]
+    fn ticks_start_above_the_ordinary_peak_and_grow_to_the_base_interval() {
+        let pacing = Pacing::new(&Tuning::default());
+        let intervals = [17_000, 40_000, 60_000, 90_000].map(|rate| pacing.get_tick_interval(rate));
+        assert_eq!(intervals, [0, 0, 4_000, 8_000]);
+    }
+
+    #[test]
+    fn slots_start_with_the_rate_the_members_or_shared_cores_and_end_later() {
+        for (member_count, query_rate, contention_percent, expected) in [
+            (40, 60_000, 0, [false, false]),
+            (40, 150_000, 0, [true, true]),
+            (400, 2_000, 0, [true, true]),
+            (40, 12_000, 90, [false, false]),
+            (40, 17_000, 90, [false, true]),
+            (40, 21_000, 40, [true, true]),
+            (40, 21_000, 22, [false, true]),
+        ] {
+            let mut pacing = Pacing::new(&Tuning::default());
+            pacing.observe_waits(ThreadWaits {
+                contention_percent,
+                ..ThreadWaits::default()
+            });
+            let lengths = [false, true]
+                .map(|has_slots| pacing.get_slot_length(member_count, query_rate, has_slots));
+            assert_eq!(
+                lengths.map(|length| length.is_some()),
+                expected,
+                "{member_count} members, {query_rate}/s, {contention_percent}%"
+            );
+        }
     }
 
     #[test]

@@ -287,6 +287,7 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
 
 fn list_aggregator_messages() -> Vec<AggregatorMessage> {
     let status = Status {
+        tick_interval: 4_000,
         schedule: Some(nilhaven_protocol::timing::Schedule {
             owners: 0b111,
             slot_length: 8_000,

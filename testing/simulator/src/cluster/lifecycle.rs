@@ -80,7 +80,7 @@ impl Cluster {
         let tuning = self
             .load
             .as_ref()
-            .map_or_else(|| draw_tuning(rng), |load| load.tuning.clone());
+            .map_or_else(|| draw_tuning(rng), |load| load.get_scaled_tuning());
         let seed = rng.random();
         if let NodeId::Member { member, node } = local {
             let levels = Box::new(SimulatedLevels {

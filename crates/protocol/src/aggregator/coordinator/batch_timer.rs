@@ -22,7 +22,8 @@ impl BatchTimer {
         Self {
             sent_at: now,
             due_at: Micros::MAX,
-            grace_time: Margin::new(0, MILLISECOND / 8, 8).with_bounds(0, MIN_MARGIN / 2),
+            grace_time: Margin::new(MIN_MARGIN / 4, MILLISECOND / 8, 8)
+                .with_bounds(0, MIN_MARGIN / 2),
             has_punctual_query: false,
             has_late_query: false,
         }

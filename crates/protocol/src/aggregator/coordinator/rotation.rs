@@ -34,6 +34,8 @@ pub(super) struct Rotation {
     pub decision_time: Option<u32>,
     /// The whole committee's queries since `planned_at`.
     pub query_count: u64,
+    /// Their number per second in the last planning interval.
+    pub query_rate: u64,
     planned_at: Micros,
 }
 
@@ -45,6 +47,7 @@ impl Rotation {
             schedule: None,
             decision_time: None,
             query_count: 0,
+            query_rate: 0,
             planned_at: now,
         }
     }
@@ -84,27 +87,25 @@ impl Rotation {
         })
     }
 
-    /// Copies or plans the schedule. `get_slot_length` takes the committee's queries per second.
+    /// Copies or plans the schedule. `get_slot_length` takes the committee's queries per second, and whether it has slots.
     pub fn update_schedule(
         &mut self,
-        get_slot_length: impl Fn(u64) -> Option<Micros>,
+        get_slot_length: impl Fn(u64, bool) -> Option<Micros>,
         now: Micros,
     ) {
         let elapsed = now - self.planned_at;
-        let query_rate = (elapsed >= PLANNING_INTERVAL).then(|| {
+        if elapsed >= PLANNING_INTERVAL {
             self.planned_at = now;
-            std::mem::take(&mut self.query_count) * SECOND / elapsed
-        });
+            self.query_rate = std::mem::take(&mut self.query_count) * SECOND / elapsed;
+        }
         let planner = self
             .list_candidates(now)
             .next()
             .map_or(self.local, |candidate| candidate.0);
         if planner != self.local {
             self.copy_schedule(self.reports[planner]);
-        } else if let Some(query_rate) = query_rate {
-            // A rotation ends only at four fifths of the rate at which it starts.
-            let slot_length = get_slot_length(query_rate)
-                .or_else(|| self.schedule.and(get_slot_length(query_rate * 5 / 4)));
+        } else if elapsed >= PLANNING_INTERVAL {
+            let slot_length = get_slot_length(self.query_rate, self.schedule.is_some());
             self.schedule = slot_length.and_then(|length| self.plan_schedule(length, now));
         }
     }

@@ -30,6 +30,7 @@ const fn get_address(aggregator: u8) -> AggregatorAddress {
 
 fn create_status(ping_time: Micros) -> Status {
     Status {
+        tick_interval: 0,
         schedule: None,
         budget_use: None,
         log: None,
