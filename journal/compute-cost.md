@@ -54,6 +54,8 @@ With 52-bit limbs, a multiplication has 60 product instructions instead of 51 an
 The parity checks were timed only with AVX-512. They take 190 instructions for 8 words there, and 440 for 4 with AVX2.
 
 The tests of constant time pass after the curve's changes: Valgrind on `avx2-fma`, and the statistical test on all three backends (at most 2.5, with controls of 20 to 33).
+A disposable Valgrind run of the masks and the holders' encoding found that the inlined encoder branched on whether a hash is 0, which a barrier now prevents. The earlier encoder had branched in
+`sum_selected`. Both use secret-dependent **addresses**: the tables of masks and codewords, and the slots' rotation. That is unchanged, and no committed test covers the encoder. The masks had no finding.
 
 ## In a cluster
 

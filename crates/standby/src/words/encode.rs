@@ -1,6 +1,7 @@
 //! The holders' side of the word encoding.
 
 use std::array::from_fn;
+use std::hint::black_box;
 
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes::{Aes128Enc, Block};
@@ -127,10 +128,11 @@ impl Lookup {
 
     fn create_slot_inputs(self, kind: HolderKind, hash: u32) -> SlotBlocks {
         // No slot of a miss is decodable if the hashes collide. This makes a hit fail equally often.
-        let forces_failure = (kind == HolderKind::Key) & (hash == 0);
+        // Without `black_box`, the compiler branches on the hash.
+        let failure_bit = black_box(u64::from((kind == HolderKind::Key) & (hash == 0)));
         from_fn(|slot| {
             let prefix = match slot {
-                HIT_SLOT => self.get_fingerprint() | u64::from(forces_failure) << 63,
+                HIT_SLOT => self.get_fingerprint() | failure_bit << 63,
                 _ => u64::from(hash) & ((1 << (DIGIT_BITS * slot)) - 1),
             };
             from_fn(|index| self.create_input(HEADER_BLOCKS + 2 * slot + index, prefix))
