@@ -62,6 +62,13 @@ groups:
         annotations:
           summary: "The HTTP certificate of {{ $labels.instance }} has expired, so clients cannot connect"
 
+      - alert: NilhavenIdentityProviderDown
+        expr: nilhaven_oidc_provider_down == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch the keys of its OpenID Connect provider"
+
       - alert: NilhavenAuthenticationFailures
         expr: rate(nilhaven_http_problems_total{code="unauthorized"}[5m]) > 0.1
         for: 10m

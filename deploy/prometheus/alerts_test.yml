@@ -39,6 +39,17 @@ tests:
         eval_time: 20m
         exp_samples: []
 
+  - name: an absent identity provider raises an alert after 5 minutes
+    interval: 1m
+    input_series:
+      - {series: 'nilhaven_oidc_provider_down{instance="absent"}', values: 1x10}
+      - {series: 'nilhaven_oidc_provider_down{instance="restarted"}', values: 0x4 1x2 0x3}
+    promql_expr_test:
+      - expr: sum by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="NilhavenIdentityProviderDown", instance="absent"}', value: 1}
+
   - name: each fault raises its alert
     interval: 1m
     input_series:

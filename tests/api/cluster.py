@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from dataclasses import dataclass
+from pathlib import Path
 
 import requests
 
@@ -22,6 +23,8 @@ class Node:
     url: str
     token: str
     pid: int
+    config: Path
+    command: list[str]
 
     def send_request(self, method, path, body=None):
         headers = {"Authorization": f"Bearer {self.token}"}
@@ -35,7 +38,14 @@ class Node:
 class Cluster:
     def __init__(self, description):
         def create_node(entry, token):
-            return Node(entry["name"], entry["url"], token, entry["pid"])
+            return Node(
+                entry["name"],
+                entry["url"],
+                token,
+                entry["pid"],
+                Path(entry["config"]),
+                entry["command"],
+            )
 
         self.members = [
             [create_node(entry, member["api_token"]) for entry in member["nodes"]]

@@ -105,6 +105,11 @@ impl ScopeSet {
                 .is_some_and(|parent| self.contains(parent))
     }
 
+    /// Returns whether the set has no scope.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     /// Returns the scopes in declaration order.
     pub fn to_vec(self) -> Vec<Scope> {
         Scope::ALL

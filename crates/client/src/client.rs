@@ -73,6 +73,11 @@ impl Client {
         }
     }
 
+    /// Replaces the token of this client and its clones, such as an access token that is about to expire.
+    pub fn set_token(&self, token: &str) -> Result<(), ConfigError> {
+        self.nodes[0].set_token(token)
+    }
+
     /// Returns a client for each node, in the order of [`ClientConfig::urls`].
     pub fn nodes(&self) -> &[NodeClient] {
         &self.nodes

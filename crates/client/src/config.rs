@@ -2,7 +2,8 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use arc_swap::ArcSwap;
+use reqwest::header::HeaderValue;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls_platform_verifier::BuilderVerifierExt;
 use url::{Host, Url};
@@ -84,13 +85,8 @@ impl ClientConfig {
         &self,
         urls: &[Url],
     ) -> Result<ConnectionSettings, ConfigError> {
-        let mut authorization = HeaderValue::try_from(format!("Bearer {}", self.token))
-            .ok()
-            .filter(|_| !self.token.is_empty())
-            .ok_or(ConfigError::InvalidToken)?;
-        authorization.set_sensitive(true);
         Ok(ConnectionSettings {
-            headers: HeaderMap::from_iter([(AUTHORIZATION, authorization)]),
+            authorization: Arc::new(ArcSwap::from_pointee(create_authorization(&self.token)?)),
             tls: self.build_tls_config(urls)?,
         })
     }
@@ -124,6 +120,15 @@ impl fmt::Debug for ClientConfig {
             .field("report_policy", &self.report_policy)
             .finish_non_exhaustive()
     }
+}
+
+pub(crate) fn create_authorization(token: &str) -> Result<HeaderValue, ConfigError> {
+    let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
+        .ok()
+        .filter(|_| !token.is_empty())
+        .ok_or(ConfigError::InvalidToken)?;
+    authorization.set_sensitive(true);
+    Ok(authorization)
 }
 
 fn parse_url(text: &str) -> Result<Url, ConfigError> {

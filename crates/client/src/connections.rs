@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use reqwest::header::HeaderMap;
+use reqwest::header::{AUTHORIZATION, HeaderValue};
 use reqwest::{Method, RequestBuilder};
 use tokio::time::Instant;
 use url::Url;
@@ -16,14 +16,14 @@ const MIN_RESET_INTERVAL: Duration = Duration::from_secs(5);
 /// What every request and connection has in common.
 #[derive(Clone)]
 pub(crate) struct ConnectionSettings {
-    pub headers: HeaderMap,
+    /// Shared by all nodes of a client.
+    pub authorization: Arc<ArcSwap<HeaderValue>>,
     pub tls: rustls::ClientConfig,
 }
 
 impl ConnectionSettings {
     fn build_http_client(&self) -> reqwest::Result<reqwest::Client> {
         reqwest::Client::builder()
-            .default_headers(self.headers.clone())
             .tls_backend_preconfigured(self.tls.clone())
             // Plaintext identifiers go only to the configured nodes.
             .no_proxy()
@@ -48,7 +48,15 @@ impl ConnectionPool {
     }
 
     pub fn create_request(&self, method: Method, url: Url) -> RequestBuilder {
-        self.http.load().request(method, url)
+        let authorization = HeaderValue::clone(&self.settings.authorization.load());
+        self.http
+            .load()
+            .request(method, url)
+            .header(AUTHORIZATION, authorization)
+    }
+
+    pub fn set_authorization(&self, authorization: HeaderValue) {
+        self.settings.authorization.store(Arc::new(authorization));
     }
 
     /// Makes later requests use new connections, at most once in [`MIN_RESET_INTERVAL`]. Requests in

@@ -54,6 +54,12 @@ impl NodeClient {
         urls.into_iter().map(create_node).collect()
     }
 
+    /// See [`crate::Client::set_token`]. It also applies to the other nodes of that client.
+    pub fn set_token(&self, token: &str) -> Result<(), ConfigError> {
+        (self.connections).set_authorization(crate::config::create_authorization(token)?);
+        Ok(())
+    }
+
     /// Replaces the time limit of each request.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }

@@ -7,6 +7,7 @@ use nilhaven_crypto::{
     storage::StorageKeys,
 };
 use nilhaven_manifest::{Enrolment, Signed};
+use nilhaven_transport::CertificateDer;
 use nilhaven_transport::certificates::{TlsIdentity, parse_certificate_chain, parse_private_key};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +86,12 @@ pub struct AggregatorKeyFiles {
     pub encryption_key: PathBuf,
     /// The aggregator's OPRF key share.
     pub key_share: PathBuf,
+}
+
+/// Reads the PEM certificates at `path`. It is an error if there is none.
+pub(crate) fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+    let text = read_text(path)?;
+    parse_certificate_chain(&text).map_err(|error| ConfigError::describe_malformed(path, error))
 }
 
 const NODE_CERTIFICATE_PATH: &str = "keys/node.pem";

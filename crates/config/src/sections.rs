@@ -11,7 +11,7 @@ use nilhaven_transport::{LinkDelays, Site};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, TlsIdentity, keys::load_tls_identity};
+use crate::{ConfigError, OidcSection, TlsIdentity, keys::load_tls_identity};
 
 const MIN_API_TOKEN_BYTES: usize = 16;
 const MAX_IDLE_TIMEOUT_S: u32 = 86_400;
@@ -66,6 +66,8 @@ pub struct HttpSection {
     pub idle_timeout_s: Option<u32>,
     /// The server's certificate. It is required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
+    /// A provider whose access tokens are accepted beside the API tokens.
+    pub oidc: Option<OidcSection>,
 }
 
 /// The `[http.tls]` section.
@@ -96,6 +98,7 @@ impl HttpSection {
             let reason = format!("{timeout_s} is not between 1 and {MAX_IDLE_TIMEOUT_S}");
             return Err(ConfigError::describe_setting("http.idle_timeout_s", reason));
         }
+        self.oidc.iter().try_for_each(OidcSection::validate)?;
         if self.tls.is_none() && !self.listen.ip().is_loopback() {
             let reason = format!(
                 "it is required because http.listen, {}, is not loopback",
@@ -219,10 +222,16 @@ pub(crate) fn resolve_paths(
 ) {
     let tls_paths =
         (http.tls.iter_mut()).flat_map(|tls| [&mut tls.certificate, &mut tls.private_key]);
+    let oidc_path = http.oidc.as_mut().and_then(|oidc| oidc.ca_file.as_mut());
     let capture_path = injection
         .as_mut()
         .and_then(|section| section.capture_file.as_mut());
-    for path in paths.into_iter().chain(tls_paths).chain(capture_path) {
+    for path in paths
+        .into_iter()
+        .chain(tls_paths)
+        .chain(oidc_path)
+        .chain(capture_path)
+    {
         *path = directory.join(&path);
     }
 }

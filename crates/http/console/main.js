@@ -8,6 +8,7 @@ import { createBadge, createElement, createTable, formatDuration, formatNumber, 
 import { initializeFlaggedQueries } from "./flagged_queries.js";
 import { assessMemberService, renderMemberView } from "./member.js";
 import { updatePolicy } from "./policy.js";
+import { endRenewals, fetchClient, resumeSignIn, startSignIn } from "./oidc.js";
 import { initializeQueryForm } from "./query.js";
 import { initializeReportForm } from "./report_form.js";
 import { initializeRetractionDialog } from "./report_view.js";
@@ -97,6 +98,7 @@ function renderNode(status, service) {
 /** Reloads the page, which also discards all data on it. */
 function signOut() {
   clearToken();
+  endRenewals();
   location.reload();
 }
 
@@ -148,8 +150,9 @@ async function openConsole() {
     }
   } catch (error) {
     clearToken();
-    const isRejected = error.code === "unauthorized";
-    setChildren("sign-in-error", isRejected ? "This token is revoked, or not valid at this node." : error.message);
+    endRenewals();
+    const isRejected = error.code === "unauthorized" && !error.message.includes("access token");
+    setChildren("sign-in-error", isRejected ? "This token is revoked or expired, or not valid at this node." : error.message);
     signInForm.hidden = signInForm.inert = false;
     signInForm.elements.token.focus();
     signInForm.elements.token.select();
@@ -167,6 +170,13 @@ signInForm.addEventListener("submit", (event) => {
 });
 document.getElementById("sign-out").addEventListener("click", signOut);
 
+const singleSignOnButton = document.getElementById("single-sign-on");
+const showSignInError = (error) => setChildren("sign-in-error", error.message);
+singleSignOnButton.addEventListener("click", () => startSignIn().catch(showSignInError));
+// Without an answer, the form offers only API tokens.
+fetchClient().then((client) => (singleSignOnButton.hidden = !client), () => {});
+
+await resumeSignIn().catch(showSignInError);
 if (getToken()) {
   openConsole();
 } else {

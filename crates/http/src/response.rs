@@ -104,6 +104,12 @@ impl Rejection {
     }
 }
 
+impl From<Problem> for Rejection {
+    fn from(problem: Problem) -> Self {
+        Self(Box::new(problem))
+    }
+}
+
 impl From<FieldError> for Rejection {
     fn from(error: FieldError) -> Self {
         Self(Box::new(error.into()))

@@ -13,7 +13,7 @@ use crate::connection::ConnectionServer;
 use crate::connection_table::ConnectionTable;
 use crate::exposition::{install_metrics_recorder, run_metrics_upkeep};
 use crate::routes::{AggregatorRouter, MemberRouter, Router};
-use crate::{AggregatorBackend, MemberBackend, ServerCertificate};
+use crate::{AggregatorBackend, MemberBackend, OidcVerifier, ServerCertificate};
 
 /// Replaces the default of 128, beyond which a connection attempt is retransmitted after 1 s.
 /// The kernel limits it to `net.core.somaxconn`.
@@ -30,6 +30,8 @@ pub struct ServerOptions {
     pub api_token: String,
     /// A bearer token for every route that the backend cannot revoke.
     pub recovery_token: Option<String>,
+    /// Checks the bearer tokens of an OpenID Connect provider.
+    pub oidc: Option<Arc<OidcVerifier>>,
     /// A further connection evicts the oldest one that has not sent a valid token, or else is
     /// closed. HTTP/1.1 needs one connection per query in progress, so the
     /// default of 8,192 allows 40,000 queries/s of 200 ms each.
@@ -48,6 +50,7 @@ impl ServerOptions {
         Self {
             api_token: api_token.into(),
             recovery_token: None,
+            oidc: None,
             max_connections: 8192,
             header_timeout: Duration::from_secs(10),
             body_timeout: Duration::from_secs(30),
@@ -142,6 +145,7 @@ fn start_server(
 ) -> Result<HttpServer, ServeError> {
     let local_address = listener.local_addr()?;
     check_tls_requirement(local_address, tls.is_some())?;
+    metrics::gauge!(crate::oidc::PROVIDER_DOWN_METRIC).increment(0);
     let token = &options.api_token;
     if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
         return Err(ServeError::InvalidToken);

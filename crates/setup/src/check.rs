@@ -40,6 +40,9 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
             .find_warning(jiff::Timestamp::now());
         check_key_pair(&files.private_key, identity)?;
     }
+    if let Some(oidc) = &http.oidc {
+        oidc.load_ca_certificates()?;
+    }
     let mut report = match &config {
         NodeConfig::Member(config) => check_member(config)?,
         NodeConfig::Aggregator(config) => check_aggregator(config)?,

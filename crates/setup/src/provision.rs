@@ -113,6 +113,7 @@ impl Organization {
             listen: options.http_listen,
             api_token: self.read_api_token()?,
             recovery_token: None,
+            oidc: None,
             idle_timeout_s: None,
             tls: options.http_tls.clone(),
         };

@@ -42,7 +42,7 @@ from ._models import (
     encode_time,
 )
 from ._query_id import create_query_id
-from ._transport import Request, Transport, check_url, create_headers, create_tls_context
+from ._transport import Request, Transport, check_url, create_authorization, create_tls_context
 
 T = TypeVar("T")
 
@@ -63,7 +63,8 @@ class AsyncClient:
     Each event loop that uses the client has its own connections, which `asyncio.run` closes.
 
     `urls` is a sequence, or one string of URLs separated by commas, as in `NILHAVEN_URL`.
-    Whitespace around `token`, such as the last newline of a file, is ignored.
+    Whitespace around `token`, such as the last newline of a file, is ignored. For a token that
+    expires, pass a function that returns the current one without blocking; each call runs it.
     `ca_file` holds PEM certificates to trust instead of the operating system's.
     `provisional_refusal_retries` is the number of retries after a `Refusal` that is not final;
     each may add 200 ms.
@@ -72,7 +73,7 @@ class AsyncClient:
     def __init__(
         self,
         urls: str | Sequence[str],
-        token: str,
+        token: str | Callable[[], str],
         *,
         ca_file: str | os.PathLike[str] | None = None,
         query_policy: RetryPolicy = DEFAULT_QUERY_POLICY,
@@ -83,7 +84,10 @@ class AsyncClient:
             urls = [url.strip() for url in urls.split(",")]
         if not (node_urls := [check_url(url) for url in urls]):
             raise ValueError("urls is empty")
-        headers, tls = create_headers(token.strip()), create_tls_context(ca_file)
+        headers, tls = {"Content-Type": "application/json"}, create_tls_context(ca_file)
+        if isinstance(token, str):
+            headers |= create_authorization(token)
+        self._read_token = None if isinstance(token, str) else token
         self._pools = LoopPools(lambda: NodePool(node_urls, Transport(headers, tls)))
         self._query_policy = query_policy
         self._report_policy = report_policy
@@ -143,7 +147,13 @@ class AsyncClient:
             headers = {"traceparent": traceparent}
         pool = await self._pools.get_pool()
         return await pool.execute(
-            Request("POST", "/v1/verdicts", decode_query_response, drop_none(body), headers),
+            Request(
+                "POST",
+                "/v1/verdicts",
+                decode_query_response,
+                drop_none(body),
+                self._add_token(headers),
+            ),
             self._query_policy,
             is_query=True,
             get_provisional_cause=get_provisional_cause,
@@ -331,8 +341,13 @@ class AsyncClient:
         request = Request("GET", f"/v1/audit?{urlencode(parameters)}", decode_audit_page)
         return await self._execute(request)
 
+    def _add_token(self, headers: dict[str, str] | None) -> dict[str, str] | None:
+        if self._read_token is None:
+            return headers
+        return create_authorization(self._read_token()) | (headers or {})
+
     async def _execute(self, request: Request[T]) -> T:
-        request = replace(request, headers=create_reason_headers())
+        request = replace(request, headers=self._add_token(create_reason_headers()))
         pool = await self._pools.get_pool()
         return await pool.execute(request, self._report_policy)
 

@@ -151,7 +151,7 @@ class Client:
     def __init__(
         self,
         urls: str | Sequence[str],
-        token: str,
+        token: str | Callable[[], str],
         *,
         ca_file: str | os.PathLike[str] | None = None,
         query_policy: RetryPolicy = DEFAULT_QUERY_POLICY,

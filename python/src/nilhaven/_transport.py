@@ -78,10 +78,10 @@ def check_url(url: str) -> str:
     return str(parsed).rstrip("/")
 
 
-def create_headers(token: str) -> dict[str, str]:
-    if not token or not token.isprintable():
+def create_authorization(token: str) -> dict[str, str]:
+    if not (token := token.strip()) or not token.isprintable():
         raise ValueError("token is empty or contains a control character")
-    return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    return {"Authorization": f"Bearer {token}"}
 
 
 def create_tls_context(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext | None:

@@ -63,6 +63,7 @@ pub(crate) fn write_node_config(
         listen: node.http_listen,
         api_token,
         recovery_token: None,
+        oidc: None,
         idle_timeout_s: None,
         tls: (!local_cluster).then(|| TlsFiles {
             certificate: HTTP_IDENTITY_PATH.into(),

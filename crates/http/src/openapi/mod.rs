@@ -32,7 +32,7 @@ pub(crate) fn build_document(role: NodeRole) -> Value {
                 "bearer": {
                     "type": "http",
                     "scheme": "bearer",
-                    "description": "A named token, or the `api_token` of the node's configuration.",
+                    "description": "A named token, the `api_token` of the node's configuration, or an access token of its OpenID Connect provider.",
                 },
             },
             "schemas": schemas::build_schemas(),

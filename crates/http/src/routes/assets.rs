@@ -9,6 +9,7 @@ use hyper::header::{self, HeaderValue};
 use iso_currency::Currency;
 use nilhaven_api::NodeRole;
 
+use crate::OidcVerifier;
 use crate::openapi::build_document;
 use crate::response::{Response, create_json_response, create_response};
 
@@ -45,6 +46,7 @@ const CONSOLE_FILES: &[(&str, &str, &str)] = &[
     embed_file!("identifiers.js", JAVASCRIPT),
     embed_file!("main.js", JAVASCRIPT),
     embed_file!("member.js", JAVASCRIPT),
+    embed_file!("oidc.js", JAVASCRIPT),
     embed_file!("query.js", JAVASCRIPT),
     embed_file!("disputes.js", JAVASCRIPT),
     embed_file!("flagged_queries.js", JAVASCRIPT),
@@ -64,11 +66,20 @@ fn list_currency_exponents() -> BTreeMap<&'static str, u16> {
 }
 
 /// Returns the response for `path`, if it names a file.
-pub(super) fn create_asset_response(path: &str, role: NodeRole) -> Option<Response> {
+pub(super) fn create_asset_response(
+    path: &str,
+    role: NodeRole,
+    oidc: Option<&OidcVerifier>,
+) -> Option<Response> {
     let path = match path {
         "/openapi.json" => return Some(create_json_response(&build_document(role))),
         "/console/currencies.json" => {
             return Some(create_json_response(&list_currency_exponents()));
+        }
+        "/console/oidc.json" => {
+            return Some(create_json_response(
+                &oidc.map(OidcVerifier::describe_console_client),
+            ));
         }
         "/" | "/console" | "/console/" => "/console/index.html",
         path => path,
@@ -84,6 +95,13 @@ pub(super) fn create_asset_response(path: &str, role: NodeRole) -> Option<Respon
         response
             .headers_mut()
             .insert(name, HeaderValue::from_static(value));
+    }
+    if let Some(origin) = oidc.and_then(OidcVerifier::get_console_origin) {
+        let policy =
+            CONTENT_SECURITY_POLICY.replace("connect-src", &format!("connect-src {origin}"));
+        if let Ok(policy) = policy.try_into() {
+            (response.headers_mut()).insert(header::CONTENT_SECURITY_POLICY, policy);
+        }
     }
     Some(response)
 }

@@ -19,7 +19,7 @@ use super::{Request, parse_parameters};
 use crate::body::RequestBody;
 use crate::json::check_empty_body;
 use crate::response::Rejection;
-use crate::{MemberBackend, NodeBackend, QueryOutcome, ServerOptions};
+use crate::{MemberBackend, NodeBackend, OidcVerifier, QueryOutcome, ServerOptions};
 
 /// How much of a query's 200 ms its token checks may take.
 const QUERY_CHECK_TIMEOUT: Duration = Duration::from_millis(150);
@@ -90,6 +90,7 @@ pub(super) struct Authorizer<B> {
     backend: Arc<B>,
     api_token: String,
     recovery_token: Option<String>,
+    pub oidc: Option<Arc<OidcVerifier>>,
 }
 
 impl<B: NodeBackend> Authorizer<B> {
@@ -103,6 +104,7 @@ impl<B: NodeBackend> Authorizer<B> {
             backend,
             api_token: options.api_token.clone(),
             recovery_token: options.recovery_token.clone(),
+            oidc: options.oidc.clone(),
         }
     }
 
@@ -189,7 +191,13 @@ impl<B: NodeBackend> Authorizer<B> {
         }
         let credential = self.classify_token(token);
         let (scope, _) = access.get_requirements();
-        match (self.backend.find_caller(credential, freshness).await, scope) {
+        let caller = match (credential, &self.oidc) {
+            (Credential::Secret(token), Some(oidc)) if OidcVerifier::is_jwt(token) => {
+                Ok(Some(oidc.find_caller(token).await?))
+            }
+            _ => self.backend.find_caller(credential, freshness).await,
+        };
+        match (caller, scope) {
             (Ok(Some(caller)), Some(scope)) if !caller.scopes.permits(scope) => {
                 let scopes = scope.get_parent().into_iter().chain([scope]);
                 let names: Vec<_> = scopes.map(Scope::as_str).collect();

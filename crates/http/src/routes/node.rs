@@ -84,15 +84,17 @@ impl<B: NodeBackend> NodeRoutes<B> {
             (_, "/metrics" | "/v1/status") => Ok(reject_method("GET, HEAD")),
             (_, "/v1/manifest") => Ok(reject_method("GET, HEAD, PUT")),
             (_, "/v1/attestation" | "/v1/injection") => Ok(reject_method("PUT")),
-            (method, path) => match assets::create_asset_response(path, self.role) {
-                Some(response) if method == Method::GET => Ok(response),
-                Some(_) => Ok(reject_method("GET, HEAD")),
-                None => {
-                    let role = self.role.as_str();
-                    let detail = format!("{role} nodes have no such route; see /openapi.json");
-                    Err(Rejection::new(ProblemCode::NotFound, detail))
+            (method, path) => {
+                match assets::create_asset_response(path, self.role, authorizer.oidc.as_deref()) {
+                    Some(response) if method == Method::GET => Ok(response),
+                    Some(_) => Ok(reject_method("GET, HEAD")),
+                    None => {
+                        let role = self.role.as_str();
+                        let detail = format!("{role} nodes have no such route; see /openapi.json");
+                        Err(Rejection::new(ProblemCode::NotFound, detail))
+                    }
                 }
-            },
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! API tokens that expire, under wrong clocks and across a restore.
 
 use jiff::{SignedDuration, Timestamp};
+use nilhaven_client::{Client, ClientConfig};
 use serde_json::json;
 
 use crate::harness::{TestCluster, TestDirectory, build_command, build_query, wait_until};
@@ -71,6 +72,16 @@ fn expired_token_is_rejected_whatever_the_wall_clocks_say() {
     let valid = create_token("valid", "1d");
     let list = run_command(&cluster, &valid, &["token", "list"]);
     assert!(list.contains("expired admin until 2"), "{list}");
+
+    let client = Client::new(ClientConfig::new(
+        [&cluster.file.find_node(NODE).unwrap().url],
+        &expired,
+    ))
+    .unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    assert!(runtime.block_on(client.list_tokens()).is_err());
+    client.set_token(&valid).unwrap();
+    runtime.block_on(client.list_tokens()).unwrap();
 
     for offset in [DAY * 2, -DAY] {
         restart_with_clock_error(&cluster, NODE, offset);

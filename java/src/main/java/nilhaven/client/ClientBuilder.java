@@ -38,10 +38,16 @@ public final class ClientBuilder {
         if (urls.isEmpty()) {
             throw new IllegalArgumentException("urls is empty");
         }
-        this.token = Objects.requireNonNull(token, "token").strip();
-        if (!this.token.matches("[ -~]+")) {
+        this.token = checkToken(token);
+    }
+
+    /** Returns {@code token} without surrounding whitespace, if a header can hold it. */
+    static String checkToken(String token) {
+        String stripped = Objects.requireNonNull(token, "token").strip();
+        if (!stripped.matches("[ -~]+")) {
             throw new IllegalArgumentException("token is empty or has a character that is not printable ASCII");
         }
+        return stripped;
     }
 
     /** Trusts the PEM certificates in {@code caFile} instead of the JVM's. */

@@ -26,9 +26,9 @@ final class HttpTransport implements Transport {
     private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,9}");
 
     private final String url;
-    private final String authorization;
     private final HttpClient.Builder clientBuilder;
     private final List<WeakReference<HttpClient>> retiredClients = new ArrayList<>();
+    private volatile String authorization;
     /** Null once closed. */
     private HttpClient client;
     private boolean mayHaveIdleConnections;
@@ -37,7 +37,7 @@ final class HttpTransport implements Transport {
     /** A null {@code sslContext} selects the JVM's default. */
     HttpTransport(String url, String token, SSLContext sslContext, Executor executor) {
         this.url = url;
-        authorization = "Bearer " + token;
+        setToken(token);
         // Plaintext identifiers go only to the configured nodes.
         clientBuilder = HttpClient.newBuilder()
                 .proxy(HttpClient.Builder.NO_PROXY)
@@ -90,6 +90,10 @@ final class HttpTransport implements Transport {
         } catch (UncheckedIOException error) {
             // No file descriptor is free, so the current client stays until the next reset.
         }
+    }
+
+    void setToken(String token) {
+        authorization = "Bearer " + token;
     }
 
     synchronized void close() {

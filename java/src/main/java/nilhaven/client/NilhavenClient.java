@@ -77,6 +77,12 @@ public final class NilhavenClient implements AutoCloseable {
         return new ClientBuilder(urls, token);
     }
 
+    /** Replaces the token of later requests, such as an access token that is about to expire. */
+    public void setToken(String token) {
+        String checkedToken = ClientBuilder.checkToken(token);
+        transports.forEach(transport -> transport.setToken(checkedToken));
+    }
+
     /** Returns a view of this client whose calls give {@code reason} to the audit log. Closing either closes both. */
     public NilhavenClient withReason(String reason) {
         return new NilhavenClient(this, Objects.requireNonNull(reason, "reason"));

@@ -76,6 +76,16 @@ public final class NilhavenClientTest {
     }
 
     @Test(timeout = TIMEOUT_MS)
+    public void laterRequestsHaveTheReplacedToken() {
+        List<String> authorizations = recordHeaders("Authorization");
+        client.retractReport("case-1");
+        client.setToken("renewed\n");
+        assertThrows(IllegalArgumentException.class, () -> client.setToken(" "));
+        client.retractReport("case-1");
+        assertEquals(List.of("Bearer token", "Bearer renewed"), authorizations.stream().distinct().toList());
+    }
+
+    @Test(timeout = TIMEOUT_MS)
     public void onlyTheViewSendsItsReason() {
         List<String> reasons = recordHeaders("Nilhaven-Reason");
         client.withReason("Pr\u00fcfung 1+1").retractReport("case-1");

@@ -1,0 +1,173 @@
+//! Fetches an OpenID Connect provider's metadata, signing keys and time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
+use nilhaven_config::{ConfigError, OidcSection};
+use reqwest::header::{AGE, DATE, HeaderMap};
+use rustls_platform_verifier::BuilderVerifierExt;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use url::Url;
+
+use super::read_boot_time_ms;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
+
+/// Why the provider cannot be used. No message contains a token.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum OidcError {
+    #[error("cannot read http.oidc.ca_file")]
+    CaFile(#[from] ConfigError),
+    #[error("cannot configure TLS for http.oidc.issuer")]
+    Tls(#[from] rustls::Error),
+    #[error("the request failed")]
+    Request(#[from] reqwest::Error),
+    #[error("{url}: {cause}")]
+    InvalidResponse { url: String, cause: String },
+}
+
+/// The used fields of the discovery document.
+#[derive(Deserialize)]
+pub(super) struct Metadata {
+    issuer: String,
+    jwks_uri: Url,
+    pub authorization_endpoint: Option<Url>,
+    pub token_endpoint: Option<Url>,
+}
+
+/// The result of one successful fetch.
+pub(super) struct Snapshot {
+    pub metadata: Metadata,
+    pub keys: Vec<Jwk>,
+    /// The boot time before the keys were requested.
+    pub requested_at_ms: i64,
+    /// The latest Unix time that the provider's clock can have shown then.
+    pub provider_time_ms: i64,
+}
+
+pub(super) fn build_http_client(settings: &OidcSection) -> Result<reqwest::Client, OidcError> {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let tls = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?;
+    let certificates = settings.load_ca_certificates()?;
+    let tls = if certificates.is_none() && settings.issuer.starts_with("https:") {
+        tls.with_platform_verifier()?
+    } else {
+        let mut roots = rustls::RootCertStore::empty();
+        (certificates.into_iter().flatten()).try_for_each(|certificate| roots.add(certificate))?;
+        tls.with_root_certificates(roots)
+    };
+    let builder = reqwest::Client::builder()
+        .tls_backend_preconfigured(tls.with_no_client_auth())
+        .redirect(reqwest::redirect::Policy::none())
+        .pool_max_idle_per_host(0)
+        .timeout(REQUEST_TIMEOUT);
+    Ok(match settings.is_issuer_loopback() {
+        true => builder.no_proxy().build()?,
+        false => builder.build()?,
+    })
+}
+
+pub(super) async fn fetch_snapshot(
+    client: &reqwest::Client,
+    settings: &OidcSection,
+) -> Result<Snapshot, OidcError> {
+    #[derive(Deserialize)]
+    struct KeySet {
+        keys: Vec<serde_json::Value>,
+    }
+    let url = format!(
+        "{}/.well-known/openid-configuration",
+        settings.issuer.trim_end_matches('/')
+    );
+    let (_, metadata): (_, Metadata) = fetch_json(client, &url).await?;
+    if metadata.issuer != settings.issuer {
+        let cause = format!(
+            "issuer is {:?}; expected exactly {:?}",
+            metadata.issuer, settings.issuer
+        );
+        return Err(reject_response(&url, cause));
+    }
+    let endpoints = metadata
+        .authorization_endpoint
+        .iter()
+        .chain(&metadata.token_endpoint);
+    if let Some(endpoint) = endpoints
+        .chain([&metadata.jwks_uri])
+        .find(|url| !settings.is_secure_url(url))
+    {
+        return Err(reject_response(
+            &url,
+            format!("the endpoint {endpoint} does not use https"),
+        ));
+    }
+    let (url, requested_at_ms) = (metadata.jwks_uri.as_str(), read_boot_time_ms());
+    let (headers, key_set): (_, KeySet) = fetch_json(client, url).await?;
+    let provider_time_ms = read_provider_time_ms(&headers)
+        .ok_or_else(|| reject_response(url, "the response has no valid Date header"))?;
+    // A key of an unknown type must not hide the others.
+    let keys = (key_set.keys.into_iter()).filter_map(|key| serde_json::from_value(key).ok());
+    Ok(Snapshot {
+        metadata,
+        keys: keys.filter(is_public_signing_key).collect(),
+        requested_at_ms,
+        provider_time_ms,
+    })
+}
+
+/// Anybody could sign with a symmetric key that the provider has published.
+fn is_public_signing_key(key: &Jwk) -> bool {
+    use AlgorithmParameters::{EllipticCurve, OctetKeyPair, RSA};
+    matches!(key.algorithm, RSA(_) | EllipticCurve(_) | OctetKeyPair(_))
+        && matches!(
+            key.common.public_key_use,
+            None | Some(PublicKeyUse::Signature)
+        )
+}
+
+/// `Date` is rounded down to a second, and a cache adds the `Age` of its copy.
+fn read_provider_time_ms(headers: &HeaderMap) -> Option<i64> {
+    let date =
+        jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(headers.get(DATE)?.as_bytes());
+    let age_s = headers
+        .get(AGE)
+        .and_then(|age| age.to_str().ok()?.parse::<u32>().ok());
+    Some(date.ok()?.as_millisecond() + 1000 * (1 + i64::from(age_s.unwrap_or(0))))
+}
+
+async fn fetch_json<T: DeserializeOwned>(
+    client: &reqwest::Client,
+    url: &str,
+) -> Result<(HeaderMap, T), OidcError> {
+    let mut response = client.get(url).send().await?;
+    if !response.status().is_success() {
+        return Err(reject_response(
+            url,
+            format!("the status is {}", response.status()),
+        ));
+    }
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        body.extend_from_slice(&chunk);
+        if body.len() > MAX_RESPONSE_BYTES {
+            return Err(reject_response(
+                url,
+                format!("the body exceeds {MAX_RESPONSE_BYTES} bytes"),
+            ));
+        }
+    }
+    let value = serde_json::from_slice(&body).map_err(|error| reject_response(url, error))?;
+    Ok((std::mem::take(response.headers_mut()), value))
+}
+
+fn reject_response(url: &str, cause: impl ToString) -> OidcError {
+    OidcError::InvalidResponse {
+        url: url.to_owned(),
+        cause: cause.to_string(),
+    }
+}
