@@ -1,12 +1,15 @@
 """Runs a small real cluster for each test module. NILHAVEN_BINARY names the executable."""
 
+import contextlib
 import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
+import requests
 from cluster import Cluster, wait_until
 from playwright.sync_api import sync_playwright
 
@@ -59,3 +62,26 @@ def page(browser):
     yield page
     page.close()
     assert errors == []
+
+
+@pytest.fixture(scope="module")
+def restart_node(cluster):
+    """A function that restarts a node with its changed settings, and waits until it is ready."""
+    processes = []
+
+    def is_ready(node, ca_file):
+        with contextlib.suppress(requests.ConnectionError):
+            return requests.get(f"{node.url}/readyz", verify=ca_file, timeout=30).ok
+
+    def restart(node, ca_file=None):
+        os.kill(node.pid, signal.SIGTERM)
+        # A process that has exited has no executable, even before its parent has waited for it.
+        wait_until(lambda: not os.path.exists(f"/proc/{node.pid}/exe"))
+        processes.append(subprocess.Popen(node.command))
+        node.pid = processes[-1].pid
+        wait_until(lambda: is_ready(node, ca_file))
+
+    yield restart
+    for process in processes:
+        process.kill()
+        process.wait()

@@ -1,8 +1,6 @@
 """Signs in to the API and the console with a real OpenID Connect provider."""
 
 import contextlib
-import os
-import signal
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,24 +44,6 @@ def get_status_code(node, token, path="/v1/status"):
     with contextlib.suppress(requests.ConnectionError):
         headers = {"Authorization": f"Bearer {token}"}
         return requests.get(node.url + path, headers=headers, timeout=30).status_code
-
-
-@pytest.fixture(scope="module")
-def restart_node():
-    processes = []
-
-    def restart(node):
-        os.kill(node.pid, signal.SIGTERM)
-        # A process that has exited has no executable, even before its parent has waited for it.
-        wait_until(lambda: not os.path.exists(f"/proc/{node.pid}/exe"))
-        processes.append(subprocess.Popen(node.command))
-        node.pid = processes[-1].pid
-        wait_until(lambda: get_status_code(node, node.token, "/readyz") == 200)
-
-    yield restart
-    for process in processes:
-        process.kill()
-        process.wait()
 
 
 @pytest.fixture(scope="module")

@@ -40,6 +40,7 @@ fn create_client(fields: &Value) -> Result<Client, ConfigError> {
         hedge_delay: get_duration("hedge_delay_ms"),
     };
     Client::new(ClientConfig {
+        client_identity_pem: None,
         urls: parse_value(&fields["urls"]),
         token: parse_value(&fields["token"]),
         ca_certificates_pem: (fields["ca_file"].as_str()).map(|path| std::fs::read(path).unwrap()),

@@ -4,7 +4,8 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
 use reqwest::header::HeaderValue;
-use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use rustls::{ConfigBuilder, client::WantsClientCert};
 use rustls_platform_verifier::BuilderVerifierExt;
 use url::{Host, Url};
 
@@ -45,6 +46,8 @@ pub struct ClientConfig {
     pub token: String,
     /// PEM certificates to trust instead of the operating system's roots.
     pub ca_certificates_pem: Option<Vec<u8>>,
+    /// The PEM certificate chain and private key, for nodes that require a client certificate.
+    pub client_identity_pem: Option<Vec<u8>>,
     /// Timing of queries.
     pub query_policy: RetryPolicy,
     /// Timing of all other calls.
@@ -67,6 +70,7 @@ impl ClientConfig {
             urls: urls.into_iter().map(Into::into).collect(),
             token: token.into(),
             ca_certificates_pem: None,
+            client_identity_pem: None,
             query_policy: RetryPolicy::FOR_QUERIES,
             report_policy: RetryPolicy::FOR_REPORTS,
             probe_delay: DEFAULT_PROBE_DELAY,
@@ -105,9 +109,22 @@ impl ClientConfig {
                 return Err(ConfigError::InvalidCaCertificates);
             }
         } else if urls.iter().any(|url| url.scheme() == "https") {
-            return Ok(builder.with_platform_verifier()?.with_no_client_auth());
+            return self.add_client_identity(builder.with_platform_verifier()?);
         }
-        Ok(builder.with_root_certificates(roots).with_no_client_auth())
+        self.add_client_identity(builder.with_root_certificates(roots))
+    }
+
+    fn add_client_identity(
+        &self,
+        builder: ConfigBuilder<rustls::ClientConfig, WantsClientCert>,
+    ) -> Result<rustls::ClientConfig, ConfigError> {
+        let Some(pem) = &self.client_identity_pem else {
+            return Ok(builder.with_no_client_auth());
+        };
+        let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>();
+        (chain.ok().zip(PrivateKeyDer::from_pem_slice(pem).ok()))
+            .and_then(|(chain, key)| builder.with_client_auth_cert(chain, key).ok())
+            .ok_or(ConfigError::InvalidClientIdentity)
     }
 }
 
@@ -161,6 +178,10 @@ pub enum ConfigError {
     InvalidToken,
     #[error("the CA file does not contain PEM certificates")]
     InvalidCaCertificates,
+    #[error(
+        "the client certificate needs a PEM chain, leaf first, and the unencrypted PEM private key of that leaf"
+    )]
+    InvalidClientIdentity,
     #[error("cannot configure TLS")]
     Tls(#[from] rustls::Error),
     #[error("cannot create the HTTP client")]

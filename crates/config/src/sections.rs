@@ -7,11 +7,16 @@ use std::{
 };
 
 use nilhaven_scoring::ScoringInjection;
+use nilhaven_transport::certificates::{ClientTrust, parse_revocation_lists};
 use nilhaven_transport::{LinkDelays, Site};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, OidcSection, TlsIdentity, keys::load_tls_identity};
+use crate::{
+    ConfigError, OidcSection, TlsIdentity,
+    files::read_text,
+    keys::{load_certificates, load_tls_identity},
+};
 
 const MIN_API_TOKEN_BYTES: usize = 16;
 const MAX_IDLE_TIMEOUT_S: u32 = 86_400;
@@ -78,6 +83,10 @@ pub struct TlsFiles {
     pub certificate: PathBuf,
     /// The PEM private key.
     pub private_key: PathBuf,
+    /// PEM certificates. If set, a token is accepted only from a client with a certificate that one of them has issued.
+    pub client_ca: Option<PathBuf>,
+    /// The PEM revocation lists of the issuers of those certificates.
+    pub client_crl: Option<PathBuf>,
 }
 
 impl HttpSection {
@@ -87,7 +96,35 @@ impl HttpSection {
         self.tls.as_ref().map(load).transpose()
     }
 
+    /// Reads `tls.client_ca` and `tls.client_crl`, if clients need a certificate.
+    pub fn load_client_trust(&self) -> Result<Option<ClientTrust>, ConfigError> {
+        let Some(TlsFiles {
+            client_ca: Some(ca_path),
+            client_crl,
+            ..
+        }) = &self.tls
+        else {
+            return Ok(None);
+        };
+        let load_lists = |path: &PathBuf| {
+            parse_revocation_lists(&read_text(path)?)
+                .map_err(|_| ConfigError::describe_malformed(path, "no valid PEM revocation list"))
+        };
+        Ok(Some(ClientTrust {
+            ca_certificates: load_certificates(ca_path)?,
+            revocation_lists: client_crl.as_ref().map_or(Ok(Vec::new()), load_lists)?,
+        }))
+    }
+
     fn validate(&self) -> Result<(), ConfigError> {
+        if (self.tls.as_ref())
+            .is_some_and(|tls| tls.client_crl.is_some() && tls.client_ca.is_none())
+        {
+            return Err(ConfigError::describe_setting(
+                "http.tls.client_crl",
+                "it requires http.tls.client_ca",
+            ));
+        }
         self.api_token.validate("http.api_token")?;
         if let Some(token) = &self.recovery_token {
             token.validate("http.recovery_token")?;
@@ -220,8 +257,12 @@ pub(crate) fn resolve_paths(
     http: &mut HttpSection,
     injection: &mut Option<InjectionSection>,
 ) {
-    let tls_paths =
-        (http.tls.iter_mut()).flat_map(|tls| [&mut tls.certificate, &mut tls.private_key]);
+    let tls_paths = (http.tls.iter_mut()).flat_map(|tls| {
+        [&mut tls.certificate, &mut tls.private_key]
+            .into_iter()
+            .chain(&mut tls.client_ca)
+            .chain(&mut tls.client_crl)
+    });
     let oidc_path = http.oidc.as_mut().and_then(|oidc| oidc.ca_file.as_mut());
     let capture_path = injection
         .as_mut()

@@ -15,7 +15,7 @@ use nilhaven_api::{
     Allowance, AuditEvent, AuditPage, AuditPosition, AuditQuery, BackupKey, CONFIG_TOKEN_NAME,
     Caller, Credential, DecisionRecord, FieldError, IdentifierResult, Injection, ManifestReceipt,
     NodeStatus, NormalizedIdentifier, QueryExplanation, RefusalCause, ReportOutcome, ReportState,
-    StagedPosition, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName,
+    StagedPosition, TimeRange, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName,
     TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
@@ -49,6 +49,11 @@ pub trait NodeBackend: Send + Sync + 'static {
     ) -> impl Future<Output = Result<Option<Caller>, Unavailable>> + Send {
         let is_valid = matches!(credential, Credential::Config);
         async move { Ok(is_valid.then(|| Caller::from_reserved_name(CONFIG_TOKEN_NAME))) }
+    }
+
+    /// Returns the times that the present may have. With client certificates, it runs for every query.
+    fn get_time_range(&self) -> TimeRange {
+        TimeRange::UNKNOWN
     }
 
     /// Returns the newest installed signed manifest, as JSON.

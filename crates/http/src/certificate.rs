@@ -10,6 +10,8 @@ use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
 
+use crate::ClientVerifier;
+
 /// The certificate chain and private key that each TLS handshake uses.
 #[derive(Debug)]
 pub struct ServerCertificate {
@@ -36,11 +38,17 @@ impl ServerCertificate {
         self.current.read().cert.clone()
     }
 
-    pub(crate) fn create_acceptor(self: Arc<Self>) -> Result<TlsAcceptor, rustls::Error> {
-        let mut config = rustls::ServerConfig::builder_with_provider(self.provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_cert_resolver(self);
+    pub(crate) fn create_acceptor(
+        self: Arc<Self>,
+        client_verifier: Option<Arc<ClientVerifier>>,
+    ) -> Result<TlsAcceptor, rustls::Error> {
+        let builder = rustls::ServerConfig::builder_with_provider(self.provider.clone())
+            .with_safe_default_protocol_versions()?;
+        let builder = match client_verifier {
+            Some(verifier) => builder.with_client_cert_verifier(verifier),
+            None => builder.with_no_client_auth(),
+        };
+        let mut config = builder.with_cert_resolver(self);
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(TlsAcceptor::from(Arc::new(config)))
     }

@@ -18,6 +18,7 @@ use tokio_util::io::InspectReader;
 
 use crate::ServerOptions;
 use crate::body::{RequestBody, is_compression};
+use crate::client_certificates::ClientCertificate;
 use crate::connection_table::ConnectionState;
 use crate::routes::{Router, answer_request};
 use crate::short_reads::ShortReads;
@@ -92,6 +93,13 @@ impl<R: Router> ConnectionServer<R> {
                     }
                 });
                 let stream = timeout_at(header_deadline, acceptor.accept(stream)).await??;
+                if let Some(certificate) =
+                    (stream.get_ref().1.peer_certificates()).and_then(ClientCertificate::from_chain)
+                {
+                    state
+                        .client_certificate
+                        .get_or_init(|| Arc::new(certificate));
+                }
                 Box::pin(self.serve_requests(stream, state, header_deadline, shutdown)).await
             }
             None => Box::pin(self.serve_requests(stream, state, header_deadline, shutdown)).await,

@@ -1,14 +1,15 @@
 //! Limits the number of open connections, and the memory of the headers and bodies that they buffer.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use futures::future::{AbortHandle, Abortable};
 use nilhaven_api::ProblemCode;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::client_certificates::ClientCertificate;
 use crate::response::Rejection;
 
 /// What each connection may buffer even if a shared budget is exhausted. It exceeds a usual query.
@@ -80,6 +81,7 @@ impl ConnectionTable {
             table: self.clone(),
             sequence,
             is_authenticated: AtomicBool::new(false),
+            client_certificate: OnceLock::new(),
             reserved_bytes: Semaphore::new(RESERVED_BYTES_PER_CONNECTION),
         });
         self.open_connections.increment(1);
@@ -125,6 +127,7 @@ pub(crate) struct ConnectionState {
     table: Arc<ConnectionTable>,
     sequence: u64,
     is_authenticated: AtomicBool,
+    pub client_certificate: OnceLock<Arc<ClientCertificate>>,
     reserved_bytes: Semaphore,
 }
 

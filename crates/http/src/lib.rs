@@ -9,6 +9,7 @@ mod backend;
 mod background;
 mod body;
 mod certificate;
+mod client_certificates;
 mod connection;
 mod connection_table;
 mod dispute_backend;
@@ -33,6 +34,7 @@ pub use backend::{
 };
 pub use background::spawn_in_background;
 pub use certificate::ServerCertificate;
+pub use client_certificates::ClientVerifier;
 pub use dispute_backend::{DisputeBackend, DisputeError, IncomingDisputeId};
 pub use exposition::install_metrics_recorder;
 pub use flagged_log::FlaggedLog;

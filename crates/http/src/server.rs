@@ -13,7 +13,7 @@ use crate::connection::ConnectionServer;
 use crate::connection_table::ConnectionTable;
 use crate::exposition::{install_metrics_recorder, run_metrics_upkeep};
 use crate::routes::{AggregatorRouter, MemberRouter, Router};
-use crate::{AggregatorBackend, MemberBackend, OidcVerifier, ServerCertificate};
+use crate::{AggregatorBackend, ClientVerifier, MemberBackend, OidcVerifier, ServerCertificate};
 
 /// Replaces the default of 128, beyond which a connection attempt is retransmitted after 1 s.
 /// The kernel limits it to `net.core.somaxconn`.
@@ -32,6 +32,8 @@ pub struct ServerOptions {
     pub recovery_token: Option<String>,
     /// Checks the bearer tokens of an OpenID Connect provider.
     pub oidc: Option<Arc<OidcVerifier>>,
+    /// If set, a token is accepted only on a connection with a client certificate.
+    pub client_verifier: Option<Arc<ClientVerifier>>,
     /// A further connection evicts the oldest one that has not sent a valid token, or else is
     /// closed. HTTP/1.1 needs one connection per query in progress, so the
     /// default of 8,192 allows 40,000 queries/s of 200 ms each.
@@ -50,6 +52,7 @@ impl ServerOptions {
         Self {
             api_token: api_token.into(),
             recovery_token: None,
+            client_verifier: None,
             oidc: None,
             max_connections: 8192,
             header_timeout: Duration::from_secs(10),
@@ -82,6 +85,7 @@ pub enum ServeError {
 pub struct HttpServer {
     local_address: SocketAddr,
     certificate: Option<Arc<ServerCertificate>>,
+    client_verifier: Option<Arc<ClientVerifier>>,
     /// Never sent to: connections watch for it to be dropped.
     shutdown_sender: watch::Sender<()>,
     accept_task: JoinHandle<()>,
@@ -96,6 +100,11 @@ impl HttpServer {
     /// Returns the server's certificate, if it uses TLS.
     pub fn get_certificate(&self) -> Option<Arc<ServerCertificate>> {
         self.certificate.clone()
+    }
+
+    /// Returns [`ServerOptions::client_verifier`].
+    pub fn get_client_verifier(&self) -> Option<Arc<ClientVerifier>> {
+        self.client_verifier.clone()
     }
 
     /// Closes the listener, and waits up to one second for requests in progress.
@@ -154,7 +163,7 @@ fn start_server(
     let certificate = tls.map(ServerCertificate::new).transpose()?.map(Arc::new);
     let acceptor = certificate
         .clone()
-        .map(ServerCertificate::create_acceptor)
+        .map(|certificate| certificate.create_acceptor(options.client_verifier.clone()))
         .transpose()?;
     let server = Arc::new(ConnectionServer::new(router, acceptor, &options));
     let (shutdown_sender, mut shutdown) = watch::channel(());
@@ -171,6 +180,7 @@ fn start_server(
     Ok(HttpServer {
         local_address,
         certificate,
+        client_verifier: options.client_verifier,
         shutdown_sender,
         accept_task,
     })

@@ -25,6 +25,12 @@ pub struct ConnectionArgs {
     /// PEM certificates to trust instead of the operating system's. [env: NILHAVEN_CA_FILE]
     #[arg(long, global = true, value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    /// PEM client certificate, with its private key unless --key-file has that. [env: NILHAVEN_CERT_FILE]
+    #[arg(long, global = true, value_name = "FILE")]
+    cert_file: Option<PathBuf>,
+    /// PEM private key of the client certificate. [env: NILHAVEN_KEY_FILE]
+    #[arg(long, global = true, value_name = "FILE", requires = "cert_file")]
+    key_file: Option<PathBuf>,
     /// Why the command is run, for the member's audit log. It must not contain an identifier.
     #[arg(long, global = true, value_name = "TEXT")]
     reason: Option<String>,
@@ -44,11 +50,11 @@ impl ConnectionArgs {
         if self.dir.is_some() || self.member.is_some() {
             let directory = self.dir.as_ref().context("--member requires --dir")?;
             let (config, ca_file) = load_cluster_member(directory, self.member.as_deref())?;
-            return self.add_ca_certificates(config, ca_file.as_deref());
+            return self.add_certificates(config, ca_file.as_deref());
         }
         let config = ClientConfig::new(self.read_urls()?, self.read_token()?);
         let ca_file = read_variable("NILHAVEN_CA_FILE").map(PathBuf::from);
-        self.add_ca_certificates(config, ca_file.as_deref())
+        self.add_certificates(config, ca_file.as_deref())
     }
 
     /// Like [`Self::load_config`], but `--dir` without `--member` selects every node of the cluster.
@@ -70,11 +76,11 @@ impl ConnectionArgs {
         });
         aggregators
             .chain(members)
-            .map(|config| self.add_ca_certificates(config, cluster.ca_file.as_deref()))
+            .map(|config| self.add_certificates(config, cluster.ca_file.as_deref()))
             .collect()
     }
 
-    fn add_ca_certificates(
+    fn add_certificates(
         &self,
         mut config: ClientConfig,
         default_file: Option<&Path>,
@@ -82,6 +88,16 @@ impl ConnectionArgs {
         if let Some(path) = self.ca_file.as_deref().or(default_file) {
             let pem = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             config.ca_certificates_pem = Some(pem);
+        }
+        let identity_paths = match &self.cert_file {
+            Some(_) => [self.cert_file.clone(), self.key_file.clone()],
+            None => ["NILHAVEN_CERT_FILE", "NILHAVEN_KEY_FILE"]
+                .map(|name| read_variable(name).map(PathBuf::from)),
+        };
+        for path in identity_paths.iter().flatten() {
+            let pem = config.client_identity_pem.get_or_insert_default();
+            pem.extend(fs::read(path).with_context(|| format!("cannot read {}", path.display()))?);
+            pem.push(b'\n');
         }
         Ok(config)
     }

@@ -1,11 +1,11 @@
-//! Reloads the certificate of the HTTP API on SIGHUP, and reports its expiry.
+//! Reloads the certificate of the HTTP API and its trust in clients on SIGHUP, and reports its expiry.
 
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use jiff::Timestamp;
 use nilhaven_config::{CertificateValidity, HttpSection};
-use nilhaven_http::{HttpServer, ServerCertificate};
+use nilhaven_http::{ClientVerifier, HttpServer, ServerCertificate};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
@@ -28,11 +28,22 @@ impl CertificateReloader {
     /// Starts the task that maintains the certificate of `server`.
     pub(crate) fn start(mut self, server: &HttpServer) {
         let certificate = server.get_certificate();
+        let client_verifier = server.get_client_verifier();
         tokio::spawn(async move {
             loop {
                 report_validity(certificate.as_deref());
                 let hangup = tokio::time::timeout(WARNING_INTERVAL, self.hangups.recv());
-                match (hangup.await, &certificate) {
+                let hangup = hangup.await;
+                if let (Ok(Some(())), Some(verifier)) = (&hangup, &client_verifier) {
+                    match self.reload_client_trust(verifier).await {
+                        Ok(()) => tracing::info!("reloaded http.tls.client_ca and client_crl"),
+                        Err(error) => tracing::error!(
+                            error = format!("{error:#}"),
+                            "cannot reload http.tls.client_ca and client_crl; the previous ones stay in use"
+                        ),
+                    }
+                }
+                match (hangup, &certificate) {
                     (Ok(None), _) => return,
                     (Ok(_), Some(certificate)) => match self.reload_files(certificate).await {
                         Ok(not_after) => {
@@ -48,6 +59,12 @@ impl CertificateReloader {
                 }
             }
         });
+    }
+
+    async fn reload_client_trust(&self, verifier: &ClientVerifier) -> anyhow::Result<()> {
+        let http = self.http.clone();
+        let trust = tokio::task::spawn_blocking(move || http.load_client_trust()).await??;
+        Ok(verifier.set_trust(trust.context("http.tls.client_ca is not set")?)?)
     }
 
     /// Returns the expiry time of the new certificate.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use nilhaven_config::HttpSection;
-use nilhaven_http::{OidcVerifier, ServerOptions, TlsIdentity};
+use nilhaven_http::{ClientVerifier, OidcVerifier, ServerOptions, TlsIdentity};
 use nilhaven_protocol::tuning::Tuning;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -93,6 +93,11 @@ pub async fn bind_http(
     let tls = http.load_tls()?;
     let mut options = ServerOptions::new(http.api_token.as_str());
     options.recovery_token = http.recovery_token.clone().map(|token| token.0);
+    if let Some(trust) = http.load_client_trust()? {
+        let verifier =
+            ClientVerifier::new(trust).context("http.tls.client_ca or client_crl is unusable")?;
+        options.client_verifier = Some(verifier.into());
+    }
     options.oidc = http.oidc.clone().map(OidcVerifier::start).transpose()?;
     if let Some(timeout_s) = http.idle_timeout_s {
         options.idle_timeout = Duration::from_secs(timeout_s.into());

@@ -40,6 +40,7 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
             .find_warning(jiff::Timestamp::now());
         check_key_pair(&files.private_key, identity)?;
     }
+    http.load_client_trust()?;
     if let Some(oidc) = &http.oidc {
         oidc.load_ca_certificates()?;
     }

@@ -11,7 +11,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
 
 const NODE_NAME_SUFFIX: &str = ".nilhaven.internal";
 
@@ -31,6 +31,15 @@ impl Clone for TlsIdentity {
             private_key: self.private_key.clone_key(),
         }
     }
+}
+
+/// Which client certificates a server accepts.
+#[derive(Clone, Debug)]
+pub struct ClientTrust {
+    /// The trust anchors.
+    pub ca_certificates: Vec<CertificateDer<'static>>,
+    /// If there is any, the issuer of each client's certificate must have one.
+    pub revocation_lists: Vec<CertificateRevocationListDer<'static>>,
 }
 
 /// Why a certificate could not be issued or parsed.
@@ -125,12 +134,22 @@ fn issue_certificate(
 pub fn parse_certificate_chain(
     pem_text: &str,
 ) -> Result<Vec<CertificateDer<'static>>, CertificateError> {
-    let chain: Vec<_> =
-        CertificateDer::pem_slice_iter(pem_text.as_bytes()).collect::<Result<_, _>>()?;
-    if chain.is_empty() {
+    parse_pem_sections(pem_text)
+}
+
+/// Parses every certificate revocation list in `pem_text`. It is an error if there is none.
+pub fn parse_revocation_lists(
+    pem_text: &str,
+) -> Result<Vec<CertificateRevocationListDer<'static>>, CertificateError> {
+    parse_pem_sections(pem_text)
+}
+
+fn parse_pem_sections<T: PemObject>(pem_text: &str) -> Result<Vec<T>, CertificateError> {
+    let sections: Vec<_> = T::pem_slice_iter(pem_text.as_bytes()).collect::<Result<_, _>>()?;
+    if sections.is_empty() {
         return Err(pem::Error::NoItemsFound.into());
     }
-    Ok(chain)
+    Ok(sections)
 }
 
 /// Parses the first private key in `pem_text`.

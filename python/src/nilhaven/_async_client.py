@@ -66,6 +66,7 @@ class AsyncClient:
     Whitespace around `token`, such as the last newline of a file, is ignored. For a token that
     expires, pass a function that returns the current one without blocking; each call runs it.
     `ca_file` holds PEM certificates to trust instead of the operating system's.
+    `cert_file` holds a PEM client certificate, and its private key unless `key_file` does.
     `provisional_refusal_retries` is the number of retries after a `Refusal` that is not final;
     each may add 200 ms.
     """
@@ -76,6 +77,8 @@ class AsyncClient:
         token: str | Callable[[], str],
         *,
         ca_file: str | os.PathLike[str] | None = None,
+        cert_file: str | os.PathLike[str] | None = None,
+        key_file: str | os.PathLike[str] | None = None,
         query_policy: RetryPolicy = DEFAULT_QUERY_POLICY,
         report_policy: RetryPolicy = DEFAULT_REPORT_POLICY,
         provisional_refusal_retries: int = 1,
@@ -84,7 +87,8 @@ class AsyncClient:
             urls = [url.strip() for url in urls.split(",")]
         if not (node_urls := [check_url(url) for url in urls]):
             raise ValueError("urls is empty")
-        headers, tls = {"Content-Type": "application/json"}, create_tls_context(ca_file)
+        headers = {"Content-Type": "application/json"}
+        tls = create_tls_context(ca_file, cert_file, key_file)
         if isinstance(token, str):
             headers |= create_authorization(token)
         self._read_token = None if isinstance(token, str) else token

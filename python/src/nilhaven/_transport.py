@@ -18,6 +18,7 @@ from ._errors import ProblemError, UnexpectedResponseError
 from ._models import JsonObject
 
 T = TypeVar("T")
+OptionalPath = str | os.PathLike[str] | None
 
 # Below the 120 s after which a node closes an idle connection by default.
 IDLE_CONNECTION_TIMEOUT_S = 90
@@ -84,12 +85,21 @@ def create_authorization(token: str) -> dict[str, str]:
     return {"Authorization": f"Bearer {token}"}
 
 
-def create_tls_context(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext | None:
-    if ca_file is None:
+def create_tls_context(
+    ca_file: OptionalPath, cert_file: OptionalPath, key_file: OptionalPath
+) -> ssl.SSLContext | None:
+    for name, path in [("ca_file", ca_file), ("cert_file", cert_file), ("key_file", key_file)]:
+        if path is not None and not os.path.isfile(path):
+            raise FileNotFoundError(f"{name} {os.fspath(path)!r} is not a file")
+    if cert_file is None and key_file is not None:
+        raise ValueError("key_file requires cert_file")
+    if ca_file is None and cert_file is None:
         return None
-    if not os.path.isfile(ca_file):
-        raise FileNotFoundError(f"ca_file {os.fspath(ca_file)!r} is not a file")
-    return ssl.create_default_context(cafile=ca_file)
+    context = ssl.create_default_context(cafile=ca_file)
+    if cert_file is not None:
+        # With the default, OpenSSL would prompt for the password of an encrypted key.
+        context.load_cert_chain(cert_file, key_file, password="")
+    return context
 
 
 @dataclass(eq=False, slots=True)

@@ -68,6 +68,8 @@ pub(crate) fn write_node_config(
         tls: (!local_cluster).then(|| TlsFiles {
             certificate: HTTP_IDENTITY_PATH.into(),
             private_key: HTTP_IDENTITY_PATH.into(),
+            client_ca: None,
+            client_crl: None,
         }),
     };
     let build_injection = |scoring: Option<ScoringInjection>| {

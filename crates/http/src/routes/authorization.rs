@@ -17,9 +17,13 @@ use tokio::time::timeout_at;
 use super::reason::parse_reason;
 use super::{Request, parse_parameters};
 use crate::body::RequestBody;
+use crate::client_certificates::ClientCertificate;
 use crate::json::check_empty_body;
 use crate::response::Rejection;
-use crate::{MemberBackend, NodeBackend, OidcVerifier, QueryOutcome, ServerOptions};
+use crate::{
+    ClientVerifier, MemberBackend, NodeBackend, OidcVerifier, QueryOutcome, ServerOptions,
+    Unavailable,
+};
 
 /// How much of a query's 200 ms its token checks may take.
 const QUERY_CHECK_TIMEOUT: Duration = Duration::from_millis(150);
@@ -69,10 +73,25 @@ impl Requester {
     }
 }
 
+/// What a request authenticates with.
+pub(super) struct Credentials {
+    token: Vec<u8>,
+    certificate: Option<Arc<ClientCertificate>>,
+}
+
+impl Credentials {
+    fn from_request(request: &Request) -> Result<Self, Rejection> {
+        Ok(Self {
+            token: parse_bearer_token(request.headers())?.to_vec(),
+            certificate: request.body().connection.client_certificate.get().cloned(),
+        })
+    }
+}
+
 /// A request body that a handler gets only if the token is valid once the body has arrived.
 pub(super) struct GuardedBody<'a, B> {
     authorizer: &'a Authorizer<B>,
-    token: Vec<u8>,
+    credentials: Credentials,
     body: RequestBody,
     access: Access,
 }
@@ -81,7 +100,7 @@ impl<B: NodeBackend> GuardedBody<'_, B> {
     /// Reads the whole body, which may have up to `max_bytes`, and then checks the token.
     pub(super) async fn read_all(self, max_bytes: usize) -> Result<Bytes, Rejection> {
         let bytes = self.body.read_all(max_bytes).await?;
-        (self.authorizer.check_access(&self.token, self.access)).await?;
+        (self.authorizer.check_access(&self.credentials, self.access)).await?;
         Ok(bytes)
     }
 }
@@ -90,6 +109,7 @@ pub(super) struct Authorizer<B> {
     backend: Arc<B>,
     api_token: String,
     recovery_token: Option<String>,
+    client_verifier: Option<Arc<ClientVerifier>>,
     pub oidc: Option<Arc<OidcVerifier>>,
 }
 
@@ -104,6 +124,7 @@ impl<B: NodeBackend> Authorizer<B> {
             backend,
             api_token: options.api_token.clone(),
             recovery_token: options.recovery_token.clone(),
+            client_verifier: options.client_verifier.clone(),
             oidc: options.oidc.clone(),
         }
     }
@@ -114,8 +135,8 @@ impl<B: NodeBackend> Authorizer<B> {
         request: &Request,
         access: Access,
     ) -> Result<Requester, Rejection> {
-        let token = parse_bearer_token(request.headers())?;
-        let caller = self.check_access(token, access).await?;
+        let credentials = Credentials::from_request(request)?;
+        let caller = self.check_access(&credentials, access).await?;
         request.body().connection.mark_authenticated();
         Ok(Requester::new(caller, parse_reason(request.headers())?))
     }
@@ -127,11 +148,11 @@ impl<B: NodeBackend> Authorizer<B> {
         access: Access,
     ) -> Result<Requester, Rejection> {
         let caller = self.authorize(&request, access).await?;
-        let (token, body) = split_request(request)?;
+        let (credentials, body) = split_request(request)?;
         if !body.is_absent() {
             let body = GuardedBody {
                 authorizer: self,
-                token,
+                credentials,
                 body,
                 access,
             };
@@ -153,22 +174,26 @@ impl<B: NodeBackend> Authorizer<B> {
             _ => parse_parameters(request.uri(), []),
         };
         let reason_headers = request.headers().clone();
-        let (token, body) = split_request(request)?;
-        let caller = (self.check_token(&token, access, TokenFreshness::Local)).await?;
+        let (credentials, body) = split_request(request)?;
+        let caller = (self.check_token(&credentials, access, TokenFreshness::Local)).await?;
         body.connection.mark_authenticated();
         parameters?;
         let body = GuardedBody {
             authorizer: self,
-            token,
+            credentials,
             body,
             access,
         };
         Ok((Requester::new(caller, parse_reason(&reason_headers)?), body))
     }
 
-    async fn check_access(&self, token: &[u8], access: Access) -> Result<Caller, Rejection> {
+    async fn check_access(
+        &self,
+        credentials: &Credentials,
+        access: Access,
+    ) -> Result<Caller, Rejection> {
         let (_, freshness) = access.get_requirements();
-        self.check_token(token, access, freshness).await
+        self.check_token(credentials, access, freshness).await
     }
 
     fn classify_token<'a>(&self, token: &'a [u8]) -> Credential<'a> {
@@ -181,17 +206,29 @@ impl<B: NodeBackend> Authorizer<B> {
 
     async fn check_token(
         &self,
-        token: &[u8],
+        credentials: &Credentials,
         access: Access,
         freshness: TokenFreshness,
     ) -> Result<Caller, Rejection> {
+        let token = &credentials.token[..];
+        let is_certificate_valid = match &self.client_verifier {
+            Some(verifier) => verifier.check_certificate(
+                credentials.certificate.as_deref(),
+                self.backend.get_time_range(),
+            )?,
+            None => true,
+        };
         let is_equal = |expected: &str| bool::from(token.ct_eq(expected.as_bytes()));
         if self.recovery_token.as_deref().is_some_and(is_equal) {
             return Ok(Caller::from_reserved_name(RECOVERY_TOKEN_NAME));
         }
         let credential = self.classify_token(token);
-        let (scope, _) = access.get_requirements();
+        let (scope, required_freshness) = access.get_requirements();
         let caller = match (credential, &self.oidc) {
+            // Status and attestation must work at a node that has rebooted, and does not know the time.
+            _ if !is_certificate_valid && required_freshness > TokenFreshness::Local => Err(Unavailable(
+                "the client certificate may have expired, because this node's time is in doubt; see `nilhaven status`".into(),
+            )),
             (Credential::Secret(token), Some(oidc)) if OidcVerifier::is_jwt(token) => {
                 Ok(Some(oidc.find_caller(token).await?))
             }
@@ -229,10 +266,10 @@ impl<B: MemberBackend> Authorizer<B> {
     /// token in time. The connection then stays unauthenticated.
     pub(super) async fn authorize_query(
         &self,
-        token: &[u8],
+        credentials: &Credentials,
         received_at: Instant,
     ) -> Result<Option<QueryOutcome>, Rejection> {
-        let check = self.check_access(token, Access::WithoutStore(Scope::Query));
+        let check = self.check_access(credentials, Access::WithoutStore(Scope::Query));
         let result = timeout_at((received_at + QUERY_CHECK_TIMEOUT).into(), check).await;
         let detail = "the store's leader has not confirmed the API token in time";
         match result.unwrap_or_else(|_| Err(Rejection::new(NotReady, detail))) {
@@ -248,9 +285,8 @@ impl<B: MemberBackend> Authorizer<B> {
 
 /// Returns a copy of the bearer token, and the body. A header that is kept while the body arrives
 /// would keep the connection's read buffer allocated.
-pub(super) fn split_request(request: Request) -> Result<(Vec<u8>, RequestBody), Rejection> {
-    let token = parse_bearer_token(request.headers())?.to_vec();
-    Ok((token, request.into_body()))
+pub(super) fn split_request(request: Request) -> Result<(Credentials, RequestBody), Rejection> {
+    Ok((Credentials::from_request(&request)?, request.into_body()))
 }
 
 fn parse_bearer_token(headers: &HeaderMap) -> Result<&[u8], Rejection> {

@@ -46,6 +46,8 @@ pub struct MockBackend {
     pub reports: Mutex<BTreeMap<String, SavedReport>>,
     pub audit_events: Mutex<Vec<nilhaven_api::AuditEvent>>,
     pub is_audit_log_unavailable: AtomicBool,
+    /// `None` is an unknown time.
+    pub time_range: Mutex<Option<nilhaven_api::TimeRange>>,
     pub allowances: Mutex<Vec<Allowance>>,
     pub report_error: Mutex<Option<ReportError>>,
     /// `None` disables injection.
@@ -86,6 +88,10 @@ impl NodeBackend for MockBackend {
             && !self.is_token_revoked.load(Ordering::SeqCst);
         self.token_check_count.fetch_add(1, Ordering::SeqCst);
         Ok(is_valid.then(|| Caller::from_reserved_name(CONFIG_TOKEN_NAME)))
+    }
+
+    fn get_time_range(&self) -> nilhaven_api::TimeRange {
+        (self.time_range.lock()).unwrap_or(nilhaven_api::TimeRange::UNKNOWN)
     }
 
     async fn get_manifest(&self) -> Bytes {

@@ -5,6 +5,7 @@ mod authorization;
 mod backend;
 mod body_memory;
 mod client;
+mod client_certificates;
 mod connections;
 mod diagnosis;
 mod http2;

@@ -101,6 +101,8 @@ fn generate_node(options: GenerateOptions) -> anyhow::Result<()> {
         http_tls: tls_paths.map(|(certificate, private_key)| TlsFiles {
             certificate,
             private_key,
+            client_ca: None,
+            client_crl: None,
         }),
         listen: options.listen,
         store_peers: options.store_peers,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
     AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus,
-    QueryForecast,
+    QueryForecast, TimeRange,
 };
 use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_decisions::format::StoredProposal;
@@ -230,6 +230,16 @@ impl NodeBackend for Node {
                 .manifests
                 .create_status(endpoints, self.list_not_ready_reasons())
         }
+    }
+
+    /// Returns the range between the node's wall clock and the time that the members have observed.
+    fn get_time_range(&self) -> TimeRange {
+        let now = crate::clock::read_clocks();
+        let members_ms = self.driver.lock_node().compute_members_time(now.monotonic);
+        members_ms.map_or(TimeRange::UNKNOWN, |members_ms| {
+            let convert_time = |time_ms| i64::try_from(time_ms).unwrap_or(i64::MAX);
+            TimeRange::between(convert_time(members_ms), convert_time(now.unix_ms))
+        })
     }
 
     async fn get_manifest(&self) -> Bytes {

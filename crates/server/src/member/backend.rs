@@ -186,6 +186,10 @@ impl NodeBackend for Node {
         })
     }
 
+    fn get_time_range(&self) -> nilhaven_api::TimeRange {
+        self.store.get_time_range()
+    }
+
     async fn get_manifest(&self) -> Bytes {
         self.manifests.get_latest_file()
     }

@@ -1,0 +1,116 @@
+"""A node that requires client certificates, from a CA and with revocations that OpenSSL writes."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import pytest
+import requests
+from cluster import wait_until
+
+from nilhaven import Client, ProblemError, RetryPolicy, UnavailableError
+
+SETTINGS = """
+[http.tls]
+certificate = "{directory}/server.pem"
+private_key = "{directory}/server.key"
+client_ca = "{directory}/ca.pem"
+client_crl = "{directory}/crl.pem"
+"""
+CA_SETTINGS = """
+[ca]
+default_ca = own
+[own]
+database = index
+default_md = sha256
+default_crl_days = 1
+crlnumber = crlnumber
+"""
+NEW_CERTIFICATE = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 2"
+LEAF = "-addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
+CA_COMMAND = "ca -config ca.conf -cert ca.pem -keyfile ca.key"
+
+
+def run_openssl(directory, arguments):
+    subprocess.run(["openssl", *arguments.split()], cwd=directory, check=True, capture_output=True)
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("pki")
+    for name, text in [("ca.conf", CA_SETTINGS), ("index", ""), ("crlnumber", "01\n")]:
+        (directory / name).write_text(text)
+    issued = f"{LEAF} -CA ca.pem -CAkey ca.key"
+    for name, options in [
+        ("ca", "-addext keyUsage=keyCertSign,cRLSign"),
+        ("server", issued),
+        ("client", issued),
+        ("leaked", issued),
+        ("self-signed", LEAF),
+    ]:
+        files = f"-subj /CN={name} -out {name}.pem -keyout {name}.key"
+        run_openssl(directory, f"{NEW_CERTIFICATE} {files} {options}")
+    run_openssl(directory, f"{CA_COMMAND} -gencrl -out crl.pem")
+    return directory
+
+
+@pytest.fixture(scope="module")
+def node(cluster, directory, restart_node):
+    node = cluster.get_node("member")
+    with node.config.open("a") as config:
+        config.write(SETTINGS.format(directory=directory))
+    node.url = node.url.replace("http:", "https:")
+    restart_node(node, ca_file=directory / "ca.pem")
+    return node
+
+
+def connect(node, directory, name=None, token=None):
+    files = name and {"cert_file": directory / f"{name}.pem", "key_file": directory / f"{name}.key"}
+    return Client(
+        node.url,
+        token or node.token,
+        ca_file=directory / "ca.pem",
+        report_policy=RetryPolicy(timeout_s=5, attempt_timeout_s=5),
+        **(files or {}),
+    )
+
+
+def is_accepted(client):
+    with contextlib.suppress(ProblemError, UnavailableError):
+        return bool(client.list_tokens())
+
+
+def test_request_needs_both_a_certificate_and_a_token(node, directory):
+    wait_until(lambda: is_accepted(connect(node, directory, "client")))
+    with pytest.raises(ProblemError, match="client certificate is missing"):
+        connect(node, directory).list_tokens()
+    with pytest.raises(ProblemError, match="bearer token"):
+        connect(node, directory, "client", token="wrong").list_tokens()
+    with pytest.raises(UnavailableError):
+        connect(node, directory, "self-signed").list_tokens()
+
+    command = [os.environ["NILHAVEN_BINARY"], "token", "list", "--url", node.url]
+    command += ["--token", node.token, "--ca-file=ca.pem", "--cert-file=client.pem"]
+    for key_name, expected in [("client", "config"), ("leaked", "private key of that leaf")]:
+        result = subprocess.run(
+            [*command, f"--key-file={key_name}.key"], cwd=directory, capture_output=True, text=True
+        )
+        assert expected in result.stdout + result.stderr
+
+
+def test_revocation_applies_to_an_open_connection_after_sighup(node, directory):
+    session = requests.Session()
+    session.cert = (directory / "leaked.pem", directory / "leaked.key")
+    session.headers["Authorization"] = f"Bearer {node.token}"
+
+    def get_status():
+        return session.get(f"{node.url}/v1/status", verify=directory / "ca.pem", timeout=30)
+
+    assert get_status().ok
+    run_openssl(directory, f"{CA_COMMAND} -revoke leaked.pem")
+    run_openssl(directory, f"{CA_COMMAND} -gencrl -out crl.pem")
+    os.kill(node.pid, signal.SIGHUP)
+    wait_until(lambda: "Revoked" in get_status().text)
+    assert not is_accepted(connect(node, directory, "leaked"))
+    wait_until(lambda: is_accepted(connect(node, directory, "client")))
