@@ -62,6 +62,18 @@ groups:
         annotations:
           summary: "The HTTP certificate of {{ $labels.instance }} has expired, so clients cannot connect"
 
+      - alert: NilhavenNodeCertificateExpiring
+        expr: nilhaven_node_certificate_expiry_timestamp_seconds < time() + 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The node certificate of {{ $labels.instance }} is valid until {{ $value | humanizeTimestamp }}"
+
+      - alert: NilhavenNodeCertificateNotRenewed
+        expr: nilhaven_node_certificate_expiry_timestamp_seconds < time() + 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "Peers refuse new links of {{ $labels.instance }} from {{ $value | humanizeTimestamp }}"
+
       - alert: NilhavenIdentityProviderDown
         expr: nilhaven_oidc_provider_down == 1
         for: 5m

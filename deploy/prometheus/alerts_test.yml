@@ -50,6 +50,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="NilhavenIdentityProviderDown", instance="absent"}', value: 1}
 
+  - name: a node certificate raises a warning 30 days before its expiry, and a critical alert 7 days before
+    interval: 1m
+    input_series:
+      - {series: 'nilhaven_node_certificate_expiry_timestamp_seconds{instance="31-days"}', values: 2678400x5}
+      - {series: 'nilhaven_node_certificate_expiry_timestamp_seconds{instance="29-days"}', values: 2505600x5}
+      - {series: 'nilhaven_node_certificate_expiry_timestamp_seconds{instance="6-days"}', values: 518400x5}
+    promql_expr_test:
+      - expr: sum by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NilhavenNodeCertificateExpiring", instance="29-days"}', value: 1}
+          - {labels: '{alertname="NilhavenNodeCertificateExpiring", instance="6-days"}', value: 1}
+          - {labels: '{alertname="NilhavenNodeCertificateNotRenewed", instance="6-days"}', value: 1}
+
   - name: each fault raises its alert
     interval: 1m
     input_series:

@@ -1,10 +1,20 @@
-//! The period in which clients accept the certificate of the HTTP API.
+//! The period in which a certificate is accepted, and the warnings before its end.
 
 use jiff::{SignedDuration, Timestamp};
 use nilhaven_transport::CertificateDer;
 
 /// The alert `NilhavenCertificateExpiring` has the same threshold.
 const WARNING_PERIOD: SignedDuration = SignedDuration::from_hours(14 * 24);
+
+/// The alert `NilhavenNodeCertificateExpiring` has the same threshold.
+const NODE_WARNING_PERIOD: SignedDuration = SignedDuration::from_hours(30 * 24);
+
+/// Returns a message if a node certificate that is valid until `not_after` has less than 30 days left at `now`.
+pub fn find_node_certificate_warning(not_after: Timestamp, now: Timestamp) -> Option<String> {
+    (not_after.duration_since(now) < NODE_WARNING_PERIOD).then(|| {
+        format!("the node certificate is valid until {not_after}, after which peers refuse new links; run `nilhaven config renew`")
+    })
+}
 
 /// The period in which every certificate of a chain is valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -47,7 +47,7 @@ impl Document for Signed<Enrolment> {
 }
 
 /// Reads PEM files. The two paths may name the same file.
-pub(crate) fn load_tls_identity(
+pub fn load_tls_identity(
     certificate_path: &Path,
     key_path: &Path,
 ) -> Result<TlsIdentity, ConfigError> {

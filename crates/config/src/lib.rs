@@ -20,10 +20,12 @@ pub mod unnamed_file;
 
 pub use aggregator::AggregatorConfig;
 pub use approvals::Approvals;
-pub use certificate_validity::CertificateValidity;
+pub use certificate_validity::{CertificateValidity, find_node_certificate_warning};
 pub use error::ConfigError;
 pub use key_share::{activate_staged_share, find_staged_share, get_staged_share_path};
-pub use keys::{AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKeyFiles};
+pub use keys::{
+    AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKeyFiles, load_tls_identity,
+};
 pub use manifest_directory::{ManifestDirectory, read_manifest};
 pub use member::{MemberConfig, StorePeer, StoreSection};
 pub use nilhaven_transport::certificates::TlsIdentity;

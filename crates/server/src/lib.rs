@@ -18,6 +18,7 @@ mod manifest_relay;
 mod manifests;
 pub mod member;
 mod network;
+mod node_certificate;
 pub mod process;
 mod query_metrics;
 mod scheduling;

@@ -4,11 +4,13 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use nilhaven_config::{
     AggregatorConfig, CertificateValidity, ConfigError, ManifestDirectory, MemberConfig,
-    NodeConfig, STORAGE_KEYS_FILE, TlsIdentity, find_staged_share, get_staged_share_path,
+    NodeConfig, STORAGE_KEYS_FILE, TlsIdentity, find_node_certificate_warning, find_staged_share,
+    get_staged_share_path,
 };
 use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
 use nilhaven_scoring::ScorerConfig;
+use nilhaven_transport::certificates::read_expiry_time;
 use nilhaven_transport::{Trust, get_crypto_provider};
 
 use crate::SetupError;
@@ -160,7 +162,9 @@ fn check_certificate(
     for certificates in members.chain(aggregators) {
         certificates.drain(..certificates.len() - 1);
     }
-    let mut warnings = Vec::new();
+    let expiry_warning =
+        find_node_certificate_warning(read_expiry_time(&leaf), jiff::Timestamp::now());
+    let mut warnings = Vec::from_iter(expiry_warning);
     if Trust::from_manifest(&after_rotation)
         .verify_certificate(&leaf)
         .is_err()

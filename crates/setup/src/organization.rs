@@ -60,6 +60,8 @@ pub struct Organization {
     pub(crate) directory: PathBuf,
     pub(crate) keys: SecretKeys,
     enrolment: Signed<Enrolment>,
+    /// See [`Self::with_certificate_expiry`].
+    pub(crate) certificate_expiry: Option<jiff::Timestamp>,
 }
 
 impl Organization {
@@ -99,6 +101,7 @@ impl Organization {
             directory: directory.to_owned(),
             keys,
             enrolment,
+            certificate_expiry: None,
         })
     }
 
@@ -117,6 +120,7 @@ impl Organization {
             directory: directory.to_owned(),
             keys,
             enrolment,
+            certificate_expiry: None,
         })
     }
 

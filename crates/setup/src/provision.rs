@@ -14,7 +14,7 @@ use nilhaven_config::{
 };
 use nilhaven_crypto::{oprf::KeyShare, storage::StorageKeys};
 use nilhaven_manifest::{Manifest, NodeId, Role};
-use nilhaven_transport::certificates::issue_node_certificate;
+use nilhaven_transport::certificates::{issue_node_certificate, issue_node_certificate_until};
 
 use crate::{Organization, SetupError};
 
@@ -69,6 +69,13 @@ fn has_key_command(node_directory: &Path) -> bool {
 }
 
 impl Organization {
+    /// Sets when the node certificates that this value issues expire. `None` selects the default lifetime.
+    #[must_use]
+    pub fn with_certificate_expiry(mut self, not_after: Option<jiff::Timestamp>) -> Self {
+        self.certificate_expiry = not_after;
+        self
+    }
+
     /// Writes a self-contained node directory from the latest accepted manifest. An existing
     /// configuration is not overwritten.
     pub fn generate_node(
@@ -216,7 +223,7 @@ impl Organization {
     }
 
     /// Writes the key files of node `number` to their default paths in `node_directory`, with a
-    /// new certificate from the newest CA that `manifest` lists. A node reads them when it starts.
+    /// new certificate from the newest CA that `manifest` lists. A running node loads that certificate.
     ///
     /// The signing key and the CA keys are not copied: nodes do not need them.
     pub fn write_node_keys(
@@ -226,7 +233,11 @@ impl Organization {
         node_directory: &Path,
     ) -> Result<NodeId, SetupError> {
         let node = self.find_node_id(manifest, number)?;
-        let identity = issue_node_certificate(&self.read_issuing_ca(manifest)?, node)?;
+        let ca = self.read_issuing_ca(manifest)?;
+        let identity = match self.certificate_expiry {
+            Some(not_after) => issue_node_certificate_until(&ca, node, not_after)?,
+            None => issue_node_certificate(&ca, node)?,
+        };
         let paths = MemberKeyFiles::default();
         let certificate_path = node_directory.join(paths.node_certificate);
         create_private_directory(certificate_path.parent().unwrap_or(node_directory))?;

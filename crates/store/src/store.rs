@@ -420,6 +420,11 @@ impl Store {
         self.inner.node.links.set_trust(trust);
     }
 
+    /// Returns the endpoint of the links to the member's other nodes, to maintain its certificate.
+    pub fn get_endpoint(&self) -> &nilhaven_transport::Endpoint {
+        self.inner.node.links.get_endpoint()
+    }
+
     /// Passes the connections to `listen` that ask for the protocol of `secondary` on to it.
     pub fn share_listener(&self, secondary: &nilhaven_transport::Endpoint) {
         self.inner.node.links.endpoint.share_listener(secondary);

@@ -1,10 +1,12 @@
 //! Issuing and parsing of the X.509 certificates that identify nodes.
 //!
-//! Certificates do not expire, because expiry would make trust depend on wall clocks. An organization
-//! revokes certificates by replacing its CA in the manifest.
+//! A node certificate expires only by [`crate::Endpoint::set_proven_time`], so that no wall clock
+//! decides who is trusted. An organization revokes certificates by replacing its CA in the manifest.
 
 use std::fmt;
+use std::time::Duration;
 
+use jiff::{SignedDuration, Timestamp};
 use nilhaven_manifest::{MemberId, NodeId};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -13,6 +15,8 @@ use rcgen::{
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
 
+/// A year, and a month in which to renew.
+pub const DEFAULT_NODE_LIFETIME: SignedDuration = SignedDuration::from_hours(397 * 24);
 const NODE_NAME_SUFFIX: &str = ".nilhaven.internal";
 
 /// A certificate chain, leaf first, and the leaf's private key.
@@ -87,16 +91,28 @@ pub fn generate_ca(organization_name: &str) -> Result<CertifiedKey, CertificateE
     })
 }
 
-/// Issues the certificate with which `node` dials and accepts connections.
+/// Issues the certificate with which `node` dials and accepts connections, for [`DEFAULT_NODE_LIFETIME`].
 pub fn issue_node_certificate(
     ca: &CertifiedKey,
     node: NodeId,
 ) -> Result<CertifiedKey, CertificateError> {
+    issue_node_certificate_until(ca, node, Timestamp::now() + DEFAULT_NODE_LIFETIME)
+}
+
+/// Like [`issue_node_certificate`], with the expiry time `not_after`. It is valid from 1975, whatever the clock says.
+pub fn issue_node_certificate_until(
+    ca: &CertifiedKey,
+    node: NodeId,
+    not_after: Timestamp,
+) -> Result<CertifiedKey, CertificateError> {
+    let mut parameters = CertificateParams::new([format_node_name(node)])?;
+    parameters.not_after =
+        rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(not_after.as_second().max(0) as u64);
     let usages = vec![
         ExtendedKeyUsagePurpose::ServerAuth,
         ExtendedKeyUsagePurpose::ClientAuth,
     ];
-    issue_certificate(ca, &node.to_string(), vec![format_node_name(node)], usages)
+    issue_certificate(ca, &node.to_string(), parameters, usages)
 }
 
 /// Issues an HTTPS server certificate for `hosts`, which are DNS names or IP addresses.
@@ -105,18 +121,22 @@ pub fn issue_server_certificate(
     hosts: &[String],
 ) -> Result<CertifiedKey, CertificateError> {
     let usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-    issue_certificate(ca, "Nilhaven HTTP API", hosts.to_vec(), usages)
+    issue_certificate(
+        ca,
+        "Nilhaven HTTP API",
+        CertificateParams::new(hosts)?,
+        usages,
+    )
 }
 
 fn issue_certificate(
     ca: &CertifiedKey,
     common_name: &str,
-    alternative_names: Vec<String>,
+    mut parameters: CertificateParams,
     usages: Vec<ExtendedKeyUsagePurpose>,
 ) -> Result<CertifiedKey, CertificateError> {
     let issuer =
         Issuer::from_ca_cert_pem(&ca.certificate_pem, KeyPair::from_pem(&ca.private_key_pem)?)?;
-    let mut parameters = CertificateParams::new(alternative_names)?;
     parameters
         .distinguished_name
         .push(DnType::CommonName, common_name);
@@ -155,6 +175,16 @@ fn parse_pem_sections<T: PemObject>(pem_text: &str) -> Result<Vec<T>, Certificat
 /// Parses the first private key in `pem_text`.
 pub fn parse_private_key(pem_text: &str) -> Result<PrivateKeyDer<'static>, CertificateError> {
     Ok(PrivateKeyDer::from_pem_slice(pem_text.as_bytes())?)
+}
+
+/// Returns the end of the validity of `certificate`, or [`Timestamp::MAX`] if it has none or is malformed.
+pub fn read_expiry_time(certificate: &CertificateDer<'_>) -> Timestamp {
+    let parsed = x509_parser::parse_x509_certificate(certificate).ok();
+    parsed
+        .and_then(|(_, parsed)| {
+            Timestamp::from_second(parsed.validity().not_after.timestamp()).ok()
+        })
+        .unwrap_or(Timestamp::MAX)
 }
 
 /// Returns the DNS name that identifies `node` in its certificate. The name is never resolved.

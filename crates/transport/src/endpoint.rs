@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use jiff::{SignedDuration, Timestamp};
 use nilhaven_manifest::NodeId;
 use parking_lot::{Mutex, RwLock};
 use rustls::ServerConfig;
@@ -17,21 +18,27 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
 use crate::capture::Direction;
+use crate::certificates::TlsIdentity;
 use crate::cookies::CookieJar;
 use crate::counters::Counters;
-use crate::error::{ConnectionError, StartError, TrustError};
+use crate::error::{ConnectionError, StartError};
 use crate::establish::{accept_connections, bind_listener, dial_repeatedly};
 use crate::faults::Faults;
 use crate::framing::MAX_FRAME_BYTES;
 use crate::link::{Link, SendError};
 use crate::link_faults::LinkFaults;
+use crate::node_key::NodeKey;
 use crate::poller::{Poller, WakeList};
-use crate::trust::{Organization, Trust, read_node_id};
+use crate::signatures::NodeSigner;
+use crate::tls::{PeerVerifier, configure_tls};
+use crate::trust::{Organization, Trust};
 use crate::wake_timer::{Tick, TickClock, WakeTimer};
 
 /// A connection that receives nothing for this long is closed, at most a third of it later.
 /// Users of an endpoint must send something in each direction at least once a second.
 pub const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A larger step of the proven time shows that earlier handshakes had too low a bound.
+const MAX_PROVEN_TIME_STEP: SignedDuration = SignedDuration::from_mins(1);
 const IDLE_CHECKS_PER_TIMEOUT: u32 = 3;
 
 /// The settings of [`Endpoint::start`].
@@ -114,6 +121,8 @@ pub(crate) struct Shared {
     pub(crate) protocol: &'static str,
     pub(crate) runtime: Handle,
     pub(crate) wake_list: Arc<WakeList>,
+    key: Arc<NodeKey>,
+    verifier: Arc<PeerVerifier>,
     pub(crate) server_config: Arc<ServerConfig>,
     pub(crate) connector: TlsConnector,
     pub(crate) secondary_protocol: Option<&'static str>,
@@ -148,22 +157,18 @@ impl Endpoint {
     /// with the [`Poller`], on the current runtime.
     pub fn start_with_poller(config: EndpointConfig) -> Result<(Self, Poller), StartError> {
         let local = config.local;
-        let named = read_node_id(
-            config
-                .certificate_chain
-                .first()
-                .ok_or(TrustError::Missing)?,
-        )?;
-        if named != local {
-            return Err(StartError::WrongCertificate { named, local });
-        }
+        let identity = TlsIdentity {
+            certificate_chain: config.certificate_chain,
+            private_key: config.private_key,
+        };
+        let key = Arc::new(NodeKey::new(local, identity)?);
         let trust = Arc::new(RwLock::new(config.trust));
-        let (server_config, connector) = crate::tls::configure_tls(
-            config.certificate_chain,
-            config.private_key,
-            &[config.protocol],
-            trust.clone(),
-        )?;
+        let verifier = Arc::new(PeerVerifier {
+            trust: trust.clone(),
+            proven_time: RwLock::new(Timestamp::MIN),
+        });
+        let (server_config, connector) =
+            configure_tls(key.clone(), &[config.protocol], verifier.clone())?;
         let listener = config.listen.map(|address| {
             bind_listener(address).map_err(|cause| StartError::Listen { address, cause })
         });
@@ -178,6 +183,8 @@ impl Endpoint {
             protocol: config.protocol,
             runtime: Handle::current(),
             wake_list: Arc::default(),
+            key,
+            verifier,
             server_config,
             connector,
             secondary_protocol: config.secondary_protocol,
@@ -279,6 +286,34 @@ impl Endpoint {
         for link in self.0.links.read().values() {
             if let Err(error) = trust.verify_certificate(&link.certificate) {
                 link.close(error.into());
+            }
+        }
+    }
+
+    /// Uses `identity` for later handshakes and signatures. Open connections continue. Fails without a change.
+    pub fn set_identity(&self, identity: TlsIdentity) -> Result<(), StartError> {
+        self.0.key.set_identity(identity)
+    }
+
+    /// Returns the certificate of later handshakes.
+    pub fn get_certificate(&self) -> CertificateDer<'static> {
+        self.0.key.get_current().cert[0].clone()
+    }
+
+    /// Returns a signer that always has this endpoint's current certificate.
+    pub fn create_signer(&self) -> NodeSigner {
+        NodeSigner(self.0.key.clone())
+    }
+
+    /// Sets a time that has certainly passed. A handshake fails if the peer's certificate expired before it.
+    /// The first call, and one after a gap, also closes the connections of such peers.
+    pub fn set_proven_time(&self, time: Timestamp) {
+        let previous = std::mem::replace(&mut *self.0.verifier.proven_time.write(), time);
+        if time.duration_since(previous) > MAX_PROVEN_TIME_STEP {
+            for link in self.0.links.read().values() {
+                if let Err(error) = self.0.verifier.check_expiry(&link.certificate) {
+                    link.close(error.into());
+                }
             }
         }
     }

@@ -65,6 +65,11 @@ pub enum TrustError {
         /// The path validation error.
         cause: webpki::Error,
     },
+    /// The certificate's lifetime has ended.
+    #[error(
+        "expired certificate: that of {0} was valid until {1}; its operator must run `nilhaven config renew`"
+    )]
+    Expired(NodeId, jiff::Timestamp),
     /// The certificate is genuine, but the role filter excludes its node.
     #[error("wrong role: {0} is not permitted on this endpoint")]
     WrongRole(NodeId),

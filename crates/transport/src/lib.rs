@@ -17,6 +17,7 @@ mod frame_queue;
 pub mod framing;
 mod link;
 mod link_faults;
+mod node_key;
 mod poller;
 pub mod signatures;
 mod socket;

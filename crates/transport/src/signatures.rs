@@ -5,13 +5,10 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
 use parking_lot::Mutex;
-use rustls::SignatureScheme;
 use rustls::pki_types::CertificateDer;
 use webpki::EndEntityCert;
 
-use crate::certificates::TlsIdentity;
-use crate::error::{StartError, TrustError};
-use crate::tls::PROVIDER;
+use crate::node_key::{NodeKey, SIGNATURE_SCHEME};
 use crate::trust::{Trust, read_node_id};
 
 /// A signature starts with the length of the signer's certificate, which follows it.
@@ -19,31 +16,18 @@ type CertificateLength = u32;
 
 /// Signs as the local node.
 #[derive(Clone)]
-pub struct NodeSigner {
-    certificate: CertificateDer<'static>,
-    signer: Arc<dyn rustls::sign::Signer>,
-}
+pub struct NodeSigner(pub(crate) Arc<NodeKey>);
 
 impl NodeSigner {
-    /// Fails unless the key is an ECDSA P-256 key, as in every certificate that this crate issues.
-    pub fn new(identity: &TlsIdentity) -> Result<Self, StartError> {
-        let certificate = identity.certificate_chain.first();
-        let key = (PROVIDER.key_provider).load_private_key(identity.private_key.clone_key())?;
-        let signer = key
-            .choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256])
-            .ok_or_else(|| rustls::Error::General("the node key is not ECDSA P-256".into()))?;
-        Ok(Self {
-            certificate: certificate.ok_or(TrustError::Missing)?.clone(),
-            signer: signer.into(),
-        })
-    }
-
     /// Returns the certificate and its key's signature of `digest`. A digest cannot be confused
     /// with what TLS 1.3 signs, which is longer.
     pub fn sign_digest(&self, digest: &[u8; 32]) -> Vec<u8> {
-        let signature = (self.signer.sign(digest)).expect("the system's random generator works");
-        let length = (self.certificate.len() as CertificateLength).to_be_bytes();
-        [&length[..], &self.certificate, &signature].concat()
+        let key = self.0.get_current();
+        let signer =
+            (key.key.choose_scheme(&[SIGNATURE_SCHEME])).expect("`NodeKey` has checked the scheme");
+        let signature = (signer.sign(digest)).expect("the system's random generator works");
+        let length = (key.cert[0].len() as CertificateLength).to_be_bytes();
+        [&length[..], &key.cert[0], &signature].concat()
     }
 }
 
@@ -100,7 +84,7 @@ mod tests {
                 certificate_chain: parse_certificate_chain(&issued.certificate_pem).unwrap(),
                 private_key: parse_private_key(&issued.private_key_pem).unwrap(),
             };
-            NodeSigner::new(&identity).unwrap().sign_digest(&[1; 32])
+            NodeSigner(Arc::new(NodeKey::new(node, identity).unwrap())).sign_digest(&[1; 32])
         };
         let mut trust = Trust::default();
         let chain = parse_certificate_chain(&ca.certificate_pem).unwrap();

@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, LazyLock};
 
+use jiff::Timestamp;
 use parking_lot::RwLock;
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::time_provider::TimeProvider;
@@ -16,9 +17,10 @@ use rustls::{
 };
 use tokio_rustls::TlsConnector;
 
-use crate::certificates::parse_node_name;
+use crate::certificates::{parse_node_name, read_expiry_time};
 use crate::error::TrustError;
-use crate::trust::Trust;
+use crate::node_key::NodeKey;
+use crate::trust::{Trust, read_node_id};
 
 #[expect(
     deprecated,
@@ -42,16 +44,14 @@ pub fn get_crypto_provider() -> Arc<CryptoProvider> {
 /// Builds both sides' configuration. Session resumption is disabled because it would skip the
 /// certificate check after the trust changes.
 pub(crate) fn configure_tls(
-    certificate_chain: Vec<CertificateDer<'static>>,
-    private_key: PrivateKeyDer<'static>,
+    key: Arc<NodeKey>,
     protocols: &[&str],
-    trust: Arc<RwLock<Trust>>,
+    verifier: Arc<PeerVerifier>,
 ) -> Result<(Arc<ServerConfig>, TlsConnector), Error> {
-    let verifier = Arc::new(PeerVerifier { trust });
     let mut server = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier.clone())
-        .with_single_cert(certificate_chain.clone(), private_key.clone_key())?;
+        .with_cert_resolver(key.clone());
     server.alpn_protocols = protocols.iter().map(|&name| name.into()).collect();
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
@@ -60,7 +60,7 @@ pub(crate) fn configure_tls(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(verifier)
-        .with_client_auth_cert(certificate_chain, private_key)?;
+        .with_client_cert_resolver(key);
     client.alpn_protocols = server.alpn_protocols.clone();
     client.resumption = Resumption::disabled();
     Ok((Arc::new(server), Arc::new(client).into()))
@@ -77,8 +77,21 @@ impl TimeProvider for FixedTime {
 }
 
 #[derive(Debug)]
-struct PeerVerifier {
-    trust: Arc<RwLock<Trust>>,
+pub(crate) struct PeerVerifier {
+    pub(crate) trust: Arc<RwLock<Trust>>,
+    /// See [`crate::Endpoint::set_proven_time`].
+    pub(crate) proven_time: RwLock<Timestamp>,
+}
+
+impl PeerVerifier {
+    pub(crate) fn check_expiry(&self, leaf: &CertificateDer<'_>) -> Result<(), TrustError> {
+        match read_expiry_time(leaf) {
+            not_after if not_after < *self.proven_time.read() => {
+                Err(TrustError::Expired(read_node_id(leaf)?, not_after))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl From<TrustError> for Error {
@@ -127,6 +140,7 @@ impl ServerCertVerifier for PeerVerifier {
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let node = self.trust.read().verify_certificate(leaf)?;
+        self.check_expiry(leaf)?;
         if parse_node_name(&server_name.to_str()) != Some(node) {
             return Err(TrustError::UnexpectedNode(node).into());
         }
@@ -148,6 +162,7 @@ impl ClientCertVerifier for PeerVerifier {
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         self.trust.read().verify_certificate(leaf)?;
+        self.check_expiry(leaf)?;
         Ok(ClientCertVerified::assertion())
     }
 

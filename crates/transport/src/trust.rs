@@ -12,8 +12,9 @@ use webpki::{EndEntityCert, KeyUsage};
 use crate::certificates::parse_node_name;
 use crate::error::TrustError;
 
-/// Every chain is validated as of 2030-01-01, so no wall clock affects who is trusted.
-pub(crate) const VALIDATION_TIME: Duration = Duration::from_secs(1_893_456_000);
+/// Every chain is validated as of 2000-01-01, so no wall clock affects who is trusted, and a signature
+/// outlasts its certificate. Only a handshake checks the expiry.
+pub(crate) const VALIDATION_TIME: Duration = Duration::from_secs(946_684_800);
 
 /// The operator of a set of nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -9,9 +9,27 @@ use nilhaven_setup::{NodeOptions, Organization, check_node};
 use super::organization::OrganizationOption;
 
 #[derive(clap::Args)]
-pub struct GenerateOptions {
+pub struct IssuerOptions {
     #[command(flatten)]
     organization: OrganizationOption,
+    /// The lifetime of the node's certificate [default: 397d]
+    #[arg(long, value_name = "DURATION", value_parser = super::token::parse_lifetime)]
+    expires_in: Option<jiff::Timestamp>,
+}
+
+impl IssuerOptions {
+    fn open(self) -> anyhow::Result<Organization> {
+        Ok(self
+            .organization
+            .open()?
+            .with_certificate_expiry(self.expires_in))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct GenerateOptions {
+    #[command(flatten)]
+    organization: IssuerOptions,
     /// The directory that receives node.toml, keys/ and manifests/
     #[arg(long, value_name = "DIR")]
     node_dir: PathBuf,
@@ -42,10 +60,10 @@ pub struct GenerateOptions {
 pub enum ConfigCommand {
     /// Write a node's configuration, keys and manifests to a directory
     Generate(GenerateOptions),
-    /// Replace a node directory's certificate and keys; they apply at the node's next start
+    /// Replace a node directory's certificate, which a running node loads, and its keys
     Renew {
         #[command(flatten)]
-        organization: OrganizationOption,
+        organization: IssuerOptions,
         /// A directory that `config generate` wrote
         #[arg(long, value_name = "DIR")]
         node_dir: PathBuf,
@@ -69,7 +87,7 @@ pub fn run_config(command: ConfigCommand) -> anyhow::Result<()> {
             let node = organization.renew_node(&node_dir)?;
             warn_of_unaccepted_enrolment(&organization)?;
             println!(
-                "renewed the keys of {node}; restart it to use them (a staged key share needs no restart)"
+                "renewed the keys of {node}; it loads its certificate and a staged key share while it runs, and other keys at its next start"
             );
         }
         ConfigCommand::Check { config } => {

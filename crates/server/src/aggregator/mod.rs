@@ -13,11 +13,13 @@ mod node;
 use std::sync::Arc;
 
 use crate::http_certificate::CertificateReloader;
+use crate::node_certificate::NodeCertificate;
 use crate::process::{
     bind_http, build_runtime, listen_for_shutdown, parse_tuning, request_aggregator_step_priority,
 };
 use futures::FutureExt as _;
 use nilhaven_config::AggregatorConfig;
+use nilhaven_transport::Trust;
 
 use crate::aggregator::audit::AuditLog;
 use crate::aggregator::node::Node;
@@ -31,6 +33,17 @@ pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
         let reloader = CertificateReloader::install(&config.http)?;
         let (listener, tls, options) = bind_http(&config.http).await?;
         let node = Node::start(&config, &tuning)?;
+        let manifests = Arc::clone(&node.manifests);
+        let certificate = NodeCertificate {
+            path: config.keys.node_certificate.clone(),
+            endpoints: [node.driver.network.get_endpoint(), &node.standby.endpoint]
+                .map(Clone::clone)
+                .into(),
+            read_trust: Box::new(move || {
+                Trust::from_manifest(&manifests.get_versions().get_newest().manifest)
+            }),
+        };
+        tokio::spawn(certificate.maintain(Arc::clone(&node)));
         request_aggregator_step_priority();
         let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
         reloader.start(&server);

@@ -29,10 +29,12 @@ mod waiters;
 use std::sync::Arc;
 
 use crate::http_certificate::CertificateReloader;
+use crate::node_certificate::NodeCertificate;
 use crate::process::{
     bind_http, build_runtime, listen_for_shutdown, parse_tuning, request_query_priority,
 };
 use nilhaven_config::MemberConfig;
+use nilhaven_transport::Trust;
 
 use crate::member::node::Node;
 
@@ -44,6 +46,21 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         let reloader = CertificateReloader::install(&config.http)?;
         nilhaven_identifier::warm_up();
         let node = Node::start(&config, &tuning)?;
+        let manifests = Arc::clone(&node.manifests);
+        let certificate = NodeCertificate {
+            path: config.keys.node_certificate.clone(),
+            endpoints: [
+                node.driver.network.get_endpoint(),
+                &node.standby.endpoint,
+                node.store.get_endpoint(),
+            ]
+            .map(Clone::clone)
+            .into(),
+            read_trust: Box::new(move || {
+                Trust::from_manifest(&manifests.get_versions().get_newest().manifest)
+            }),
+        };
+        tokio::spawn(certificate.maintain(Arc::clone(&node)));
         node.wait_for_start().await;
         request_query_priority();
         let (listener, tls, options) = bind_http(&config.http).await?;

@@ -9,7 +9,6 @@ use anyhow::Context as _;
 use nilhaven_config::TlsIdentity;
 use nilhaven_manifest::{Manifest, NodeId};
 use nilhaven_publishing::{FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL};
-use nilhaven_transport::signatures::NodeSigner;
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Poller, Trust};
 
 use super::authenticator::CertificateAuthenticator;
@@ -67,7 +66,6 @@ impl Links {
         faults: Option<Faults>,
         drive: impl FnOnce(Self) -> F + Send + 'static,
     ) -> anyhow::Result<Endpoint> {
-        let authenticator = Arc::new(CertificateAuthenticator::new(NodeSigner::new(&identity)?));
         let mut builder = tokio::runtime::Builder::new_current_thread();
         if matches!(local, NodeId::Aggregator { .. }) {
             builder.on_thread_park(|| std::thread::sleep(WAKE_INTERVAL.get()));
@@ -91,6 +89,7 @@ impl Links {
             let _context = runtime.enter();
             Endpoint::start_with_poller(config)?
         };
+        let authenticator = Arc::new(CertificateAuthenticator::new(endpoint.create_signer()));
         let links = Self {
             local,
             sibling_targets: Vec::new(),

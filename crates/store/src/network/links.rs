@@ -224,6 +224,10 @@ impl Links {
         ))
     }
 
+    pub(crate) fn get_endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
     pub(crate) fn set_trust(&self, trust: Trust) {
         self.endpoint.set_trust(self.router.restrict_trust(trust));
     }

@@ -1,6 +1,7 @@
 //! Set-up by separate organizations, and changes to a running consortium, through the command line.
 
 mod approval;
+mod certificate_expiry;
 mod changes;
 mod committees;
 mod joining;
