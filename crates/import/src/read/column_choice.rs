@@ -86,6 +86,16 @@ impl ColumnSamples {
         true
     }
 
+    /// Adds the samples of later rows.
+    pub fn add_samples(&mut self, later: &Self) {
+        for (name, values) in &later.0 {
+            if self.0.contains_key(name) || self.0.len() < MAX_COLUMNS {
+                let samples = self.0.entry(name.clone()).or_default();
+                samples.extend(values.iter().take(SAMPLE_VALUES - samples.len()).cloned());
+            }
+        }
+    }
+
     /// Checks the columns that `--column` does not name.
     pub fn check_choices(&self, options: &ReadOptions) -> Result<(), String> {
         let is_report_id =

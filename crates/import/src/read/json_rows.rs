@@ -1,10 +1,6 @@
 //! JSON Lines input: report bodies of the HTTP API, or flat objects with the keys of a CSV header.
 
-use std::{
-    fmt,
-    io::{BufRead, Read},
-    sync::{Arc, LazyLock},
-};
+use std::{fmt, sync::LazyLock};
 
 use regex::Regex;
 use serde::{
@@ -14,13 +10,13 @@ use serde::{
 use serde_json::{Value, value::RawValue};
 
 use super::{
-    Field, MAX_ROW_BYTES, ReadOptions, Row, TextInput,
+    Field, ReadOptions,
     columns::{check_unique, is_same_name, resolve_column},
     convert::RowValues,
     survey::{SharedSurvey, Survey},
     unmapped_reading::resolve_unmapped_column,
 };
-use crate::{ImportError, export::is_exported_line};
+use crate::export::is_exported_line;
 
 pub(super) const IDENTIFIERS_KEY: &str = "identifiers";
 const MAX_SAMPLE_DEPTH: usize = 3;
@@ -53,57 +49,6 @@ impl<'de> Visitor<'de> for Object<'de> {
         }
         self.0.sort_by(|left, right| left.0.cmp(&right.0));
         Ok(self)
-    }
-}
-
-pub(super) struct JsonRows {
-    input: TextInput,
-    options: Arc<ReadOptions>,
-    survey: SharedSurvey,
-    line: u64,
-}
-
-impl JsonRows {
-    pub fn new(input: TextInput, options: Arc<ReadOptions>, survey: SharedSurvey) -> Self {
-        Self {
-            input,
-            options,
-            survey,
-            line: 0,
-        }
-    }
-
-    fn read_row(&mut self) -> Result<Option<Row>, ImportError> {
-        loop {
-            self.line += 1;
-            let mut bytes = Vec::new();
-            let mut limited = self.input.by_ref().take(MAX_ROW_BYTES as u64 + 1);
-            match limited
-                .read_until(b'\n', &mut bytes)
-                .map_err(ImportError::Read)?
-            {
-                0 => return Ok(None),
-                1..=MAX_ROW_BYTES => {}
-                _ => {
-                    return Err(ImportError::RowTooLong {
-                        line: self.line,
-                        max_bytes: MAX_ROW_BYTES,
-                    });
-                }
-            }
-            let text = String::from_utf8_lossy(&bytes);
-            let text = text.trim_start_matches('\u{feff}').trim();
-            if text.is_empty() {
-                continue;
-            }
-            let is_utf8 = str::from_utf8(&bytes).is_ok();
-            return Ok(Some(Row {
-                line: self.line,
-                cells: vec![text.to_owned()],
-                quoted_indexes: Vec::new(),
-                values: parse_json_row(text, is_utf8, &self.options, &self.survey),
-            }));
-        }
     }
 }
 
@@ -302,12 +247,4 @@ fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Resul
         _ => return Err(format!("{field}: expected a string")),
     }
     Ok(())
-}
-
-impl Iterator for JsonRows {
-    type Item = Result<Row, ImportError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        self.read_row().transpose()
-    }
 }

@@ -16,6 +16,7 @@ mod device_descriptions;
 mod device_format;
 mod identifier_rows;
 mod identifiers;
+mod json_lines;
 mod json_rows;
 mod neighbors;
 mod options;
@@ -54,7 +55,7 @@ pub(crate) use self::{
 };
 use self::{
     convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows, derived_ids::DerivedIds,
-    json_rows::JsonRows, neighbors::NeighborSurvey, split_reports::SplitReports,
+    json_lines::JsonRows, neighbors::NeighborSurvey, split_reports::SplitReports,
     survey::SharedSurvey,
 };
 use crate::{ImportError, backup_file::is_backup_header, rejections::REJECTION_COLUMNS};

@@ -58,6 +58,19 @@ impl Survey {
         }
     }
 
+    /// Adds the keys and the samples of later JSON lines.
+    pub fn add_json_survey(&mut self, later: &Self, mappings: &[ColumnMapping]) {
+        for key in &later.keys {
+            let is_ignored =
+                resolve_column(key, mappings).is_none() && !is_same_name(key, IDENTIFIERS_KEY);
+            self.add_key(key, false, is_ignored);
+        }
+        for key in &later.nested_keys {
+            self.add_key(key, true, true);
+        }
+        self.samples.add_samples(&later.samples);
+    }
+
     pub fn has_id_key(&self, mappings: &[ColumnMapping]) -> bool {
         (self.keys.iter()).any(|key| resolve_column(key, mappings) == Some(Field::ReportId))
     }
