@@ -396,6 +396,10 @@ pub struct ReportBatchRequest {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[serde(deserialize_with = "crate::deserialize_or_default")]
     pub restore: bool,
+    /// With `restore`, the [`ReportPage::token_proofs`] of the reports. A proven token needs no OPRF.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "crate::deserialize_or_default")]
+    pub token_proofs: Vec<String>,
 }
 
 /// The answer to `POST /v1/reports/batch`.
@@ -470,6 +474,9 @@ pub struct ReportPage {
     pub retracted_ids: Vec<String>,
     /// The `after` parameter of the next page, or `None` at the end.
     pub next_after: Option<String>,
+    /// In an export with `token_proofs=true`, one opaque string for each of `reports`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub token_proofs: Vec<String>,
 }
 
 /// Body of `POST /v1/report-searches`.

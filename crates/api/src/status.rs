@@ -98,6 +98,9 @@ pub struct NodeStatus {
     /// An upper bound on the identifiers that the member's import budget still allows; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remaining_import_identifiers: Option<u64>,
+    /// A member node accepts the token proofs of every node that has had this value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_proof_key: Option<String>,
     /// Why the node declined its latest batch, if it did so in the last minute; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decline_cause: Option<String>,

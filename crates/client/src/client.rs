@@ -185,7 +185,27 @@ impl Client {
         after: Option<&str>,
         limit: usize,
     ) -> Result<ReportPage, ClientError> {
-        let mut request = Request::new(Method::GET, "v1/reports").with_parameter("limit", limit);
+        self.list_page(Request::new(Method::GET, "v1/reports"), after, limit)
+            .await
+    }
+
+    /// Like [`Self::list_reports`], with [`ReportPage::token_proofs`].
+    pub async fn list_proven_reports(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<ReportPage, ClientError> {
+        let request = Request::new(Method::GET, "v1/reports").with_parameter("token_proofs", true);
+        self.list_page(request, after, limit).await
+    }
+
+    async fn list_page(
+        &self,
+        request: Request<'_>,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<ReportPage, ClientError> {
+        let mut request = request.with_parameter("limit", limit);
         if let Some(after) = after {
             request = request.with_parameter("after", after);
         }

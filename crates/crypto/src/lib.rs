@@ -16,6 +16,7 @@ pub mod sharing;
 pub mod signing;
 pub mod storage;
 mod token_hash;
+pub mod token_proof;
 
 use std::fmt;
 

@@ -14,6 +14,7 @@ use zeroize::Zeroizing;
 
 use crate::FingerprintKey;
 use crate::encoding::{PublicBytes, SecretBytes};
+use crate::token_proof::TokenProofKey;
 
 /// The bytes by which a ciphertext exceeds its plaintext.
 pub const TAG_BYTES: usize = 16;
@@ -160,6 +161,12 @@ impl StorageKeys {
     pub fn derive_search_key(&self) -> SearchKey {
         let parts = [self.fingerprint_key.as_bytes()];
         SearchKey(derive_key("nilhaven 1 search key", &parts))
+    }
+
+    /// Returns the key of the proofs for tokens of the OPRF with the public `group_key`.
+    pub fn derive_proof_key(&self, group_key: &[u8; 32]) -> TokenProofKey {
+        let parts = [self.fingerprint_key.as_bytes(), group_key];
+        TokenProofKey(derive_key("nilhaven 1 token proof key", &parts))
     }
 
     fn derive_storage_key(&self, rotation: Option<&SecretBytes<32>>) -> SecretBytes<32> {

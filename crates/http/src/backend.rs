@@ -246,12 +246,19 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
     }
 
     /// Like [`Self::save_reports`], for reports from a backup. A store that is behind takes them too.
+    /// `token_proofs` is empty, or has a result of [`Self::prove_tokens`] for each report.
     fn restore_reports(
         &self,
         reports: Vec<ValidReport>,
+        _token_proofs: Vec<String>,
         allowance: Allowance,
     ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send {
         self.save_reports(reports, allowance)
+    }
+
+    /// Returns, for each of `saved` that has a report, a string with which a restore can skip the OPRF.
+    fn prove_tokens(&self, _saved: &[SavedReport]) -> Vec<String> {
+        Vec::new()
     }
 
     /// Restores the scoring service's level for each report ID and identifier. Returns whether the

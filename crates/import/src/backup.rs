@@ -1,6 +1,7 @@
 //! Backups: all reports, retractions and API tokens of a member, in a versioned file with a checksum.
 //!
-//! A backup has identifiers and no OPRF tokens, so it can be restored under any OPRF key.
+//! A backup has identifiers, so it can be restored under any OPRF key. An encrypted one also has proofs
+//! of their tokens, with which its own member needs no OPRF.
 
 use std::{io::Write, path::Path, pin::pin};
 
@@ -23,7 +24,7 @@ use crate::{
         BACKUP_VERSION, BackupFile, BackupReader, Entry, FORMAT_NAME, Header, Line,
         create_damage_error,
     },
-    backup_levels::restore_service_levels,
+    backup_levels::{BackupReport, restore_service_levels},
     backup_replacement::PreviousBackup,
     backup_tokens::TokenLine,
     export::stream_pages,
@@ -107,7 +108,9 @@ async fn write_entries(
     mut previous: Option<PreviousBackup>,
     mut on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
-    let mut pages = pin!(stream_pages(client).await?);
+    let has_token_proofs = encryption == BackupEncryption::StorageKey;
+    let mut pages = pin!(stream_pages(client, has_token_proofs).await?);
+    let token_proof_key = client.get_status().await?.node.token_proof_key;
     let token_line = Some(TokenLine::fetch(client).await?).filter(TokenLine::has_named_tokens);
     let (key_id, key) = match encryption {
         BackupEncryption::StorageKey => Some(generate_backup_key(client).await?).unzip(),
@@ -122,6 +125,7 @@ async fn write_entries(
         has_tokens: token_line.is_some(),
         created_at: Some(Timestamp::now()),
         key_id,
+        token_proof_key: token_proof_key.filter(|_| has_token_proofs),
     };
     write_json_line(&mut lines, &header)?;
     hasher.update(&lines);
@@ -134,10 +138,17 @@ async fn write_entries(
         if let Some(previous) = &mut previous {
             previous.check_page(&page)?;
         }
-        let entries = page.reports.into_iter().map(|record| match record.state {
-            ReportState::Live | ReportState::Expired => Entry::Report(Box::new(record.into())),
-            ReportState::Retracted => Entry::Retracted(record.report.report_id),
-        });
+        let proofs = page
+            .token_proofs
+            .into_iter()
+            .chain(std::iter::repeat(String::new()));
+        let entries =
+            (page.reports.into_iter().zip(proofs)).map(|(record, proof)| match record.state {
+                ReportState::Live | ReportState::Expired => {
+                    Entry::Report(Box::new(BackupReport::new(record, proof)))
+                }
+                ReportState::Retracted => Entry::Retracted(record.report.report_id),
+            });
         for entry in entries.chain(page.retracted_ids.into_iter().map(Entry::Retracted)) {
             match entry {
                 Entry::Report(_) => summary.reports += 1,
@@ -170,11 +181,14 @@ pub async fn restore_backup(
     concurrency: usize,
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<RestoreSummary, ImportError> {
-    let uploader = Uploader::connect(client, true).await?;
+    let mut uploader = Uploader::connect(client, true).await?;
     let mut store = uploader.identify_store().await?;
     let file = &BackupFile::open(&uploader.client, path, keys).await?;
     let entry_count = verify_backup(file)?;
-    if let Some(remaining_count) = uploader.remaining_identifiers {
+    uploader.select_token_proofs(file.token_proof_key.as_deref());
+    if let Some(remaining_count) = uploader.remaining_identifiers
+        && !uploader.uses_token_proofs
+    {
         check_import_budget(file, remaining_count)?;
     }
     for _ in 0..MAX_RESTORE_ATTEMPTS {
@@ -288,7 +302,12 @@ async fn restore_batch(
     lines: Vec<Line>,
 ) -> Result<(Vec<(String, ReportOutcome)>, u64), ImportError> {
     let parsing = tokio::task::spawn_blocking(move || parse_entries(&lines));
-    let (reports, retracted_ids, levels) = parsing.await.expect("the parser panicked")?;
+    let Entries {
+        reports,
+        token_proofs,
+        retracted_ids,
+        levels,
+    } = parsing.await.expect("the parser panicked")?;
     let retraction_count = retracted_ids.len() as u64;
     if retraction_count > 0 {
         let restore = RetractionRestore {
@@ -300,7 +319,7 @@ async fn restore_batch(
         .iter()
         .map(|report| report.report_id.clone())
         .collect();
-    let outcomes = uploader.upload_reports(reports).await?;
+    let outcomes = uploader.upload_reports(reports, token_proofs).await?;
     restore_service_levels(&uploader.client, &levels).await?;
     Ok((
         report_ids.into_iter().zip(outcomes).collect(),
@@ -308,18 +327,27 @@ async fn restore_batch(
     ))
 }
 
-/// Reports, retracted IDs, and the levels of a scoring service.
-type Entries = (Vec<ValidReport>, Vec<String>, Vec<ServiceLevel>);
+#[derive(Default)]
+pub(crate) struct Entries {
+    pub reports: Vec<ValidReport>,
+    /// One for each report.
+    token_proofs: Vec<String>,
+    retracted_ids: Vec<String>,
+    levels: Vec<ServiceLevel>,
+}
 
 pub(crate) fn parse_entries(lines: &[Line]) -> Result<Entries, ImportError> {
-    let (mut reports, mut retracted_ids, mut levels) = Entries::default();
+    let mut entries = Entries::default();
     for (line, bytes) in lines {
         let result = match serde_json::from_slice(bytes) {
             Ok(Entry::Report(entry)) => {
-                levels.extend(entry.list_service_levels());
-                validate_report(&entry.report).map(|report| reports.push(report))
+                entries.levels.extend(entry.list_service_levels());
+                entries.token_proofs.push(entry.token_proof);
+                validate_report(&entry.report).map(|report| entries.reports.push(report))
             }
-            Ok(Entry::Retracted(id)) => validate_report_id(&id).map(|()| retracted_ids.push(id)),
+            Ok(Entry::Retracted(id)) => {
+                validate_report_id(&id).map(|()| entries.retracted_ids.push(id))
+            }
             _ => {
                 return Err(create_damage_error(
                     *line,
@@ -329,7 +357,7 @@ pub(crate) fn parse_entries(lines: &[Line]) -> Result<Entries, ImportError> {
         };
         result.map_err(|error| create_damage_error(*line, &error.to_string()))?;
     }
-    Ok((reports, retracted_ids, levels))
+    Ok(entries)
 }
 
 /// After a rollback, release 0.4.0 exports the added forms of a device as if they were reported.
@@ -371,7 +399,7 @@ mod tests {
             let result = parse_entries(&[(2, line.to_string().into_bytes())]);
             result
                 .ok()
-                .map(|(reports, ..)| reports[0].identifiers.len())
+                .map(|entries| entries.reports[0].identifiers.len())
         };
         assert_eq!([22, 64, 65].map(parse_report), [Some(22), Some(64), None]);
     }

@@ -36,6 +36,9 @@ pub(crate) struct Header {
     /// Names the key of everything after the header. Without it, that is in plaintext.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_id: Option<String>,
+    /// A node with this [`nilhaven_api::NodeStatus::token_proof_key`] accepts the reports' proofs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_proof_key: Option<String>,
 }
 
 /// A line after the header.
@@ -82,6 +85,7 @@ fn read_header(path: &Path) -> Result<(BufReader<File>, Vec<u8>, Header), Import
 /// A backup, with its key if it is encrypted.
 pub(crate) struct BackupFile {
     pub path: PathBuf,
+    pub token_proof_key: Option<String>,
     key: Option<DataKey>,
 }
 
@@ -99,7 +103,11 @@ impl BackupFile {
             None => None,
         };
         let path = path.to_owned();
-        Ok(Self { path, key })
+        Ok(Self {
+            path,
+            token_proof_key: header.token_proof_key,
+            key,
+        })
     }
 }
 

@@ -12,18 +12,20 @@ pub(crate) struct BackupReport {
     /// See [`ReportRecord::service_levels`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     service_levels: Vec<u8>,
-}
-
-impl From<ReportRecord> for BackupReport {
-    fn from(record: ReportRecord) -> Self {
-        Self {
-            report: record.report,
-            service_levels: record.service_levels,
-        }
-    }
+    /// See [`nilhaven_api::ReportPage::token_proofs`].
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub token_proof: String,
 }
 
 impl BackupReport {
+    pub fn new(record: ReportRecord, token_proof: String) -> Self {
+        Self {
+            report: record.report,
+            service_levels: record.service_levels,
+            token_proof,
+        }
+    }
+
     pub fn list_service_levels(&self) -> impl Iterator<Item = ServiceLevel> {
         let pairs = self.report.identifiers.iter().zip(&self.service_levels);
         pairs

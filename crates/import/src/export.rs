@@ -76,6 +76,7 @@ async fn compare_history(
 /// Returns all pages, in the order of report IDs. It fails if they may be of different histories.
 pub(crate) async fn stream_pages(
     client: &Client,
+    has_token_proofs: bool,
 ) -> Result<impl Stream<Item = Result<ReportPage, ImportError>> + use<>, ImportError> {
     let (client, status) = create_bulk_client(client).await?;
     let history_id = status.node.store.and_then(|store| store.history_id);
@@ -83,9 +84,18 @@ pub(crate) async fn stream_pages(
     let request_page = move |after: Option<String>| {
         let client = client.clone();
         tokio::spawn(async move {
-            client
-                .list_reports(after.as_deref(), MAX_PAGE_REPORTS)
-                .await
+            match has_token_proofs {
+                true => {
+                    client
+                        .list_proven_reports(after.as_deref(), MAX_PAGE_REPORTS)
+                        .await
+                }
+                false => {
+                    client
+                        .list_reports(after.as_deref(), MAX_PAGE_REPORTS)
+                        .await
+                }
+            }
         })
     };
     // The next page is requested before the current one is written.
@@ -120,7 +130,7 @@ pub async fn export_reports(
     output: &mut impl Write,
     mut on_progress: impl FnMut(u64),
 ) -> Result<u64, ImportError> {
-    let mut pages = pin!(stream_pages(client).await?);
+    let mut pages = pin!(stream_pages(client, false).await?);
     if format == Format::Csv {
         writeln!(output, "{}", CSV_HEADER.join(",")).map_err(ImportError::Write)?;
     }

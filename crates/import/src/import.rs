@@ -233,7 +233,10 @@ async fn process_batch(
         reports.push(parsed.report);
         Ok::<_, Vec<Rejection>>(sent)
     }));
-    let mut outcomes = uploader.upload_each_report(reports).await?.into_iter();
+    let mut outcomes = uploader
+        .upload_each_report(reports, Vec::new())
+        .await?
+        .into_iter();
     let results = (batch.groups.iter().zip(conversions)).map(|(group, conversion)| {
         let sent = conversion?;
         match outcomes.next().expect("each report has an outcome") {

@@ -24,7 +24,7 @@ pub(crate) fn check_import_budget(
     let mut reader = BackupReader::open(file)?;
     let (mut recent_hashes, mut required_count) = (HashSet::new(), 0);
     while let Some(lines) = reader.read_batch()? {
-        for report in parse_entries(&lines)?.0 {
+        for report in parse_entries(&lines)?.reports {
             for identifier in report.identifiers {
                 let hash = recent_hashes.hasher().hash_one(identifier);
                 required_count += u64::from(recent_hashes.insert(hash));

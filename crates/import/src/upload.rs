@@ -96,6 +96,9 @@ pub(crate) struct Uploader {
     pub is_restore: bool,
     /// See [`nilhaven_api::NodeStatus::remaining_import_identifiers`]. It is read once.
     pub remaining_identifiers: Option<u64>,
+    /// Whether the member accepts the reports' token proofs, so that they use neither quota nor budget.
+    pub uses_token_proofs: bool,
+    token_proof_key: Option<String>,
     pacer: QuotaPacer,
     /// The positions to commit, or `None` if each batch is acknowledged by itself.
     staged_positions: Option<Mutex<Vec<StagedPosition>>>,
@@ -111,9 +114,17 @@ impl Uploader {
                 is_restore,
                 staged_positions: None,
                 remaining_identifiers: status.node.remaining_import_identifiers,
+                uses_token_proofs: false,
+                token_proof_key: status.node.token_proof_key,
                 pacer: QuotaPacer::new(identifiers_per_s, Instant::now()),
             }),
         }
+    }
+
+    /// Sends token proofs from now on, if the member accepts those under `token_proof_key`.
+    pub fn select_token_proofs(&mut self, token_proof_key: Option<&str>) {
+        self.uses_token_proofs =
+            token_proof_key.is_some() && token_proof_key == self.token_proof_key.as_deref();
     }
 
     pub async fn identify_store(&self) -> Result<StoreIdentity, ImportError> {
@@ -171,37 +182,51 @@ impl Uploader {
         Ok(response.results)
     }
 
-    /// Returns the outcomes of `reports` in order.
+    /// Returns the outcomes of `reports` in order. `token_proofs` is empty, or has one for each report.
     pub async fn upload_reports(
         &self,
         reports: Vec<ValidReport>,
+        token_proofs: Vec<String>,
     ) -> Result<Vec<ReportOutcome>, ImportError> {
-        (self.upload_each_report(reports).await?.into_iter())
-            .map(|outcome| outcome.map_err(|refusal| refusal.error.into()))
-            .collect()
+        (self
+            .upload_each_report(reports, token_proofs)
+            .await?
+            .into_iter())
+        .map(|outcome| outcome.map_err(|refusal| refusal.error.into()))
+        .collect()
     }
 
     /// Like [`Self::upload_reports`], but a report that the node refuses does not stop the others.
     pub async fn upload_each_report(
         &self,
         reports: Vec<ValidReport>,
+        token_proofs: Vec<String>,
     ) -> Result<Vec<Result<ReportOutcome, Refusal>>, ImportError> {
         let mut outcomes = Vec::with_capacity(reports.len());
-        let mut remaining = reports.into_iter();
+        let (mut remaining, mut token_proofs) = (reports.into_iter(), token_proofs.into_iter());
+        let max_identifiers = match self.uses_token_proofs {
+            true => BATCH_IDENTIFIERS,
+            false => self.pacer.get_batch_identifiers(),
+        };
         while remaining.len() > 0 {
             let mut batch = ReportBatchRequest {
                 reports: Vec::new(),
                 allowance: Allowance::Import,
                 restore: self.is_restore,
+                token_proofs: Vec::new(),
             };
             let mut identifier_count = 0;
-            while identifier_count < self.pacer.get_batch_identifiers()
+            while identifier_count < max_identifiers
                 && let Some(report) = remaining.next()
             {
                 identifier_count += report.identifiers.len();
                 batch.reports.push(report.into());
             }
-            sleep_until(self.pacer.reserve_quota(identifier_count, Instant::now())).await;
+            if self.uses_token_proofs {
+                batch.token_proofs = token_proofs.by_ref().take(batch.reports.len()).collect();
+            } else {
+                sleep_until(self.pacer.reserve_quota(identifier_count, Instant::now())).await;
+            }
             outcomes.extend(self.save_batch(batch).await?);
         }
         Ok(outcomes)
@@ -231,6 +256,9 @@ impl Uploader {
                 return Err(convert_batch_error(error));
             };
             batch.reports.remove(index);
+            if !batch.token_proofs.is_empty() {
+                batch.token_proofs.remove(index);
+            }
             refusals.push((index, Refusal { cause, error }));
         }
         let mut outcomes = Vec::from_iter(receipts.iter().map(|receipt| Ok(receipt.outcome)));

@@ -34,7 +34,7 @@ def find_violation(consortium):
     for start in range(0, REPORT_COUNT, BATCH_SIZE):
         save_reports(member, reports[start : start + BATCH_SIZE])
     backup_path = consortium.directory / "reports.backup"
-    consortium.run_command("backup", backup_path, *options)
+    consortium.run_command("backup", "--plaintext", backup_path, *options)
     stop_nodes([node])
     shutil.rmtree(node.directory / "data")
     node.start()

@@ -209,6 +209,11 @@ fn build_report_paths() -> Value {
             json!({"type": "string", "enum": ["newest"]}),
         ),
         describe_unverified_parameter(),
+        describe_parameter(
+            "token_proofs",
+            "Also return the strings with which a restore needs no OPRF.",
+            json!({"type": "boolean"}),
+        ),
     ]);
     let export = Operation::new("exportReports", "List the member's reports in ID order")
         .with_scope(Scope::Admin)

@@ -276,12 +276,20 @@ fn build_report_schemas() -> Value {
         ]),
         "allowance": allow_null(describe_enum(&[Allowance::Live, Allowance::Import])),
         "restore": {"type": ["boolean", "null"], "description": "Also accept identifiers that only an earlier release accepted."},
+        "token_proofs": {
+            "type": ["array", "null"], "items": {"type": "string"},
+            "description": "With `restore`, the export's string for each report. A proven token needs no OPRF.",
+        },
     });
     let receipt = json!({
         "report_id": reference_schema("ReportId"),
         "outcome": describe_enum(&ReportOutcome::ALL),
     });
     let page = json!({
+        "token_proofs": {
+            "type": "array", "items": {"type": "string"},
+            "description": "In an export with `token_proofs=true`, one opaque string for each report.",
+        },
         "reports": describe_array("ReportRecord"),
         "retracted_ids": describe_array("ReportId"),
         "next_after": allow_null(describe_type("string", "Null after the last page.")),
@@ -299,14 +307,14 @@ fn build_report_schemas() -> Value {
         })),
         "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens", "service_levels"]].concat()),
         "ReportReceipt": describe_object(receipt, &[]),
-        "ReportBatchRequest": describe_request(batch, &["allowance", "restore"]),
+        "ReportBatchRequest": describe_request(batch, &["allowance", "restore", "token_proofs"]),
         "ReportBatchResponse":
             describe_object(json!({"results": describe_array("ReportReceipt")}), &[]),
         "ReportStateResponse": describe_object(
             json!({"state": allow_null(describe_enum(&["live", "expired", "retracted"]))}),
             &[],
         ),
-        "ReportPage": describe_object(page, &[]),
+        "ReportPage": describe_object(page, &["token_proofs", ]),
     })
 }
 
@@ -333,6 +341,7 @@ fn build_status_schemas() -> Value {
         "store": reference_schema("StoreState"),
         "coverage": reference_schema("Coverage"),
         "import_per_s": describe_count("The member's import quota, in identifiers per second."),
+        "token_proof_key": describe_type("string", "The node accepts the `token_proofs` of every node that has had this value."),
         "remaining_import_identifiers": describe_count("An upper bound on the identifiers that the member's import budget still allows."),
         "required_approval": describe_type("string", "How the newest manifest weakens the member's privacy, until it is approved."),
         "decline_cause": describe_type("string", "Why the node did not score its latest batch."),
@@ -404,7 +413,7 @@ fn build_status_schemas() -> Value {
         "total": reference_schema("TrafficSample"),
     });
     json!({
-        "Status": describe_object(status, &["store", "coverage", "import_per_s", "remaining_import_identifiers", "required_approval", "decline_cause", "members"]),
+        "Status": describe_object(status, &["store", "coverage", "import_per_s", "remaining_import_identifiers", "token_proof_key", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
         "StoreState": describe_object(store, &["scoring_error", "clock_error", "history", "kept_quarantines"]),
         "Coverage": describe_object(coverage, &[]),

@@ -61,7 +61,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .with_reports([&report.report_id]);
         entry.record(&*self.backend).await?;
         let receipt = self
-            .save_valid_reports(vec![report.clone()], Allowance::Live, false)
+            .save_valid_reports(vec![report.clone()], Allowance::Live, None)
             .await?
             .remove(0);
         let status = match receipt.outcome {
@@ -106,7 +106,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
     ) -> Result<Response, Rejection> {
         let _permit = self.acquire_batch_permit()?;
         let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
-        let batch: ReportBatchRequest = parse_json(&body)?;
+        let mut batch: ReportBatchRequest = parse_json(&body)?;
         drop(body);
         let may_replace = |report: &ReportRequest| report.revision != FIRST_REVISION;
         if batch.restore
@@ -116,9 +116,15 @@ impl<B: MemberBackend> ReportRoutes<B> {
             let detail = "restoring an amended report needs a token with the scope `report`";
             return Err(Rejection::new(ProblemCode::Forbidden, detail));
         }
-        let (allowance, is_restore) = (batch.allowance, batch.restore);
+        let (allowance, token_proofs) = (batch.allowance, std::mem::take(&mut batch.token_proofs));
+        if !(token_proofs.is_empty() || batch.restore && token_proofs.len() == batch.reports.len())
+        {
+            let cause = "expected one for each report, and only with `restore`";
+            return Err(FieldError::new("token_proofs", cause).into());
+        }
+        let restored_proofs = batch.restore.then_some(token_proofs);
         let reports = self.validate_batch(batch).await?;
-        let action = match is_restore {
+        let action = match restored_proofs.is_some() {
             true => AuditAction::Restore,
             false => AuditAction::Save,
         };
@@ -127,7 +133,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .with_reports(reports.iter().map(|report| &report.report_id));
         entry.record(&*self.backend).await?;
         let results = self
-            .save_valid_reports(reports, allowance, is_restore)
+            .save_valid_reports(reports, allowance, restored_proofs)
             .await?;
         Ok(create_json_response(&ReportBatchResponse { results }))
     }
@@ -178,17 +184,22 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
     }
 
+    /// `restored_proofs` is `None` unless the reports come from a backup.
     async fn save_valid_reports(
         &self,
         reports: Vec<ValidReport>,
         allowance: Allowance,
-        is_restore: bool,
+        restored_proofs: Option<Vec<String>>,
     ) -> Result<Vec<ReportReceipt>, Rejection> {
         let report_ids = list_report_ids(&reports);
         let write = async {
-            match is_restore {
-                true => self.backend.restore_reports(reports, allowance).await,
-                false => self.backend.save_reports(reports, allowance).await,
+            match restored_proofs {
+                Some(proofs) => {
+                    self.backend
+                        .restore_reports(reports, proofs, allowance)
+                        .await
+                }
+                None => self.backend.save_reports(reports, allowance).await,
             }
         };
         self.await_receipts(report_ids, write).await
@@ -324,8 +335,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
         caller: Requester,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
-        let [after, limit, _] = parse_parameters(uri, ["after", "limit", "unverified"])?;
+        let [after, limit, _, _] =
+            parse_parameters(uri, ["after", "limit", "unverified", "token_proofs"])?;
         let allows_unverified = parse_flag(uri, "unverified")?;
+        let has_proofs = parse_flag(uri, "token_proofs")?;
         let after = validate_after(after)?;
         let limit = parse_integer("limit", limit, 1..=MAX_PAGE_REPORTS as u64)?;
         let limit = limit.map_or(MAX_PAGE_REPORTS, |limit| limit as usize);
@@ -338,7 +351,11 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .with_report_count(saved.len());
         entry.record(&*self.backend).await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports exported");
-        Ok(create_json_response(&build_page(saved)))
+        let token_proofs = has_proofs.then(|| self.backend.prove_tokens(&saved));
+        Ok(create_json_response(&ReportPage {
+            token_proofs: token_proofs.unwrap_or_default(),
+            ..build_page(saved)
+        }))
     }
 
     pub(super) async fn search_reports(
@@ -436,6 +453,7 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
         reports: Vec::new(),
         retracted_ids: Vec::new(),
         next_after,
+        token_proofs: Vec::new(),
     };
     for SavedReport {
         report_id,

@@ -213,6 +213,7 @@ async fn list_reports(
         reports: Vec::new(),
         retracted_ids: Vec::new(),
         next_after: None,
+        token_proofs: Vec::new(),
     };
     let reports = member.lock().reports.clone().into_iter();
     for (report_id, report) in reports.filter(|(id, _)| id.as_str() > after).take(700) {

@@ -18,6 +18,7 @@ pub async fn stage_batch(
         reports: batch.reports,
         allowance: Allowance::Import,
         restore: false,
+        token_proofs: Vec::new(),
     };
     let response = save_batch(State(member.clone()), Json(batch)).await;
     if !response.status().is_success() {

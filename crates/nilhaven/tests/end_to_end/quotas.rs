@@ -314,9 +314,10 @@ fn import_beyond_the_budget_fails_without_waiting_for_its_retries() {
 fn restore_beyond_the_import_budget_is_refused_before_it_spends_any() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     let path = (cluster.file.find_node("m00-0").unwrap().data_dir).with_extension("backup");
-    let run_command = |command| {
+    let run_command = |command: &str| {
         let url = &cluster.file.find_node("m00-0").unwrap().url;
-        build_command(&[command, path.to_str().unwrap(), "--url", url])
+        build_command(&Vec::from_iter(command.split(' ')))
+            .args([path.to_str().unwrap(), "--url", url])
             .env(
                 "NILHAVEN_TOKEN",
                 cluster.file.get_api_token("m00-0").unwrap(),
@@ -332,8 +333,11 @@ fn restore_beyond_the_import_budget_is_refused_before_it_spends_any() {
             (status == 200).then_some(()).ok_or(status)
         });
     }
-    let backup = run_command("backup");
-    assert!(backup.status.success(), "{backup:?}");
+    // Only a plaintext backup lacks the proofs of its tokens.
+    for command in ["backup", "restore", "backup --plaintext"] {
+        let output = run_command(command);
+        assert!(output.status.success(), "{command}: {output:?}");
+    }
     let refusal = run_command("restore");
     let message = String::from_utf8_lossy(&refusal.stderr);
     assert!(

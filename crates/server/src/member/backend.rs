@@ -159,6 +159,7 @@ impl NodeBackend for Node {
         let remaining_import_identifiers = self.count_remaining_import_identifiers();
         NodeStatus {
             remaining_import_identifiers,
+            token_proof_key: Some(self.token_proof_key.format_id()),
             import_per_s: entry.map(|entry| entry.quotas.import_per_s),
             name: self.name.clone(),
             aggregators,
@@ -294,7 +295,7 @@ impl MemberBackend for Node {
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         let path = self.select_write_path(false).await?;
-        self.tokenize_and_save(reports, convert_allowance(allowance), path)
+        self.tokenize_and_save(reports, &[], convert_allowance(allowance), path)
             .await
     }
 
@@ -315,11 +316,16 @@ impl MemberBackend for Node {
     async fn restore_reports(
         &self,
         reports: Vec<ValidReport>,
+        token_proofs: Vec<String>,
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         let path = self.select_write_path(true).await?;
-        self.tokenize_and_save(reports, convert_allowance(allowance), path)
+        self.tokenize_and_save(reports, &token_proofs, convert_allowance(allowance), path)
             .await
+    }
+
+    fn prove_tokens(&self, saved: &[SavedReport]) -> Vec<String> {
+        super::token_proofs::prove_tokens(&self.token_proof_key, saved)
     }
 
     async fn accept_loss(&self, generation_id: Option<&str>) -> Result<bool, ReportError> {

@@ -24,6 +24,7 @@ mod retokenization;
 mod staging;
 mod state_copy;
 mod token_backup;
+mod token_proofs;
 mod waiters;
 
 use std::sync::Arc;

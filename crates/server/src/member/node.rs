@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nilhaven_config::MemberConfig;
+use nilhaven_crypto::token_proof::TokenProofKey;
 use nilhaven_crypto::{Token, storage::StorageKeys};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::member::{AggregatorAddress, MemberNode};
@@ -65,6 +66,8 @@ pub struct Node {
     pub token_backups: Arc<TokenBackups>,
     pub standby: MemberStandby,
     pub storage_keys: StorageKeys,
+    /// For the OPRF key of the store's tokens, which no manifest changes.
+    pub token_proof_key: TokenProofKey,
 }
 
 impl Node {
@@ -122,6 +125,8 @@ impl Node {
             predates_witnesses: may_have_run_release_0_2_0(&config.manifest_dir, member)?,
         });
         store.enable_fence(*identity.fingerprint_key.as_bytes());
+        let token_proof_key =
+            (identity.storage_keys).derive_proof_key(manifest.oprf.public_keys.group_key());
         let owner = format_owner(config.node_id(), manifest);
         let token_backups = TokenBackups::start(store.clone(), owner, &config.manifest_dir)?;
         let standby_manifests = Arc::clone(&manifests);
@@ -191,6 +196,7 @@ impl Node {
             token_backups,
             standby,
             storage_keys: identity.storage_keys,
+            token_proof_key,
         });
         metrics::counter!(crate::member::query::INVALID_VALUE_METRIC).increment(0);
 

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::member::history::WritePath;
 use crate::member::node::Node;
+use crate::member::token_proofs::list_proven_tokens;
 
 /// Near the end of the import budget, rejections that last this long are not attributed to the rate.
 const BUDGET_CHECK_DURATION: Duration = Duration::from_secs(2);
@@ -33,10 +34,13 @@ impl Node {
     pub async fn tokenize_and_save(
         &self,
         reports: Vec<ValidReport>,
+        token_proofs: &[String],
         allowance: Allowance,
         path: WritePath,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let reports = self.tokenize_reports(reports, allowance).await?;
+        let reports = self
+            .tokenize_reports(reports, token_proofs, allowance)
+            .await?;
         let outcomes = match allowance {
             _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
             Allowance::Live | Allowance::Background => self.store.save_reports(reports).await,
@@ -45,14 +49,23 @@ impl Node {
         outcomes.map_err(convert_write_error)
     }
 
+    /// Evaluates the OPRF for each identifier whose token `token_proofs` does not prove.
     pub async fn tokenize_reports(
         &self,
         reports: Vec<ValidReport>,
+        token_proofs: &[String],
         allowance: Allowance,
     ) -> Result<Vec<StoredReport>, ReportError> {
-        let identifiers = Vec::from_iter(reports.iter().flat_map(|report| &report.identifiers));
-        let tokens = self.tokenize_reported(&identifiers, allowance).await?;
-        let mut tokens = tokens.into_iter();
+        let proven = list_proven_tokens(&self.token_proof_key, &reports, token_proofs);
+        let identifiers = reports.iter().flat_map(|report| &report.identifiers);
+        let unproven = (identifiers.zip(&proven))
+            .filter_map(|(identifier, token)| token.is_none().then_some(identifier));
+        let unproven = Vec::from_iter(unproven);
+        let mut evaluated = self
+            .tokenize_reported(&unproven, allowance)
+            .await?
+            .into_iter();
+        let mut tokens = (proven.into_iter()).map_while(|token| token.or_else(|| evaluated.next()));
         let reports = reports.into_iter().map(|report| StoredReport {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
             content: report,

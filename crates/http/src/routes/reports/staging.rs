@@ -26,6 +26,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             reports,
             allowance: Allowance::Import,
             restore: false,
+            token_proofs: Vec::new(),
         };
         let reports = self.validate_batch(batch).await?;
         let (report_ids, mut positions) = (list_report_ids(&reports), Vec::new());
