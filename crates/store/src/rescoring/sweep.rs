@@ -8,6 +8,7 @@ use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
+use crate::storage::retokenization::UNKNOWN_TIME_MS;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The default time between sweeps is 1 ms per identifier, within these limits.
@@ -97,6 +98,10 @@ async fn is_sweep_due(node: &Node, replica: &Replica) -> bool {
     let requested_at_ms = progress.service.requested_at_ms;
     let read = move || state.read_retokenization_time();
     let retokenized_at_ms = replica.storage.disk.run(read).await.ok().flatten();
+    // The sweep gives the retokenization a time, from which the further ones follow.
+    if retokenized_at_ms == Some(UNKNOWN_TIME_MS) {
+        return node.get_unix_time_ms().is_some();
+    }
     if let Some(start_ms) = retokenized_at_ms.max(progress.queue.restored_at_ms) {
         let age_ms = requested_at_ms.saturating_sub(start_ms).max(0) as u64;
         interval_ms = interval_ms.min(age_ms.max(FIRST_REPEAT_INTERVAL_MS));

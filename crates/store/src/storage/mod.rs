@@ -26,7 +26,7 @@ mod read_ahead;
 mod read_errors;
 mod recent;
 mod release_files;
-mod retokenization;
+pub(crate) mod retokenization;
 mod rewritable;
 pub(crate) mod schema;
 pub(crate) mod scoring_items;

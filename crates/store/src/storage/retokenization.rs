@@ -14,6 +14,9 @@ use super::transaction::Transaction;
 use crate::codec::encode;
 use crate::report::{ReportState, StoredReport, list_current_forms};
 
+/// The stored time of a retokenization until a log entry has had a time.
+pub(crate) const UNKNOWN_TIME_MS: i64 = 0;
+
 impl Transaction<'_> {
     /// Returns false if the report is unknown, retracted or amended.
     pub(super) fn retokenize_report(&mut self, migrated: &StoredReport) -> io::Result<bool> {
@@ -110,12 +113,22 @@ impl Transaction<'_> {
         {
             let key = create_former_tokens_key(&saved.content.report_id);
             self.pending_rows.insert(key, Some(encode(&replacements)));
-            let time_ms = self
-                .unix_time_ms
-                .unwrap_or(self.progress.service.requested_at_ms);
-            self.pending_rows
-                .insert(RETOKENIZATION_KEY.to_vec(), Some(encode(&time_ms)));
+            self.write_retokenization_time();
         }
+    }
+
+    /// Gives the present time to a retokenization that was applied before the leader knew any.
+    pub(super) fn date_retokenization(&mut self) -> io::Result<()> {
+        if self.read_value(RETOKENIZATION_KEY)? == Some(UNKNOWN_TIME_MS) {
+            self.write_retokenization_time();
+        }
+        Ok(())
+    }
+
+    fn write_retokenization_time(&mut self) {
+        let time_ms = self.unix_time_ms.unwrap_or(UNKNOWN_TIME_MS);
+        self.pending_rows
+            .insert(RETOKENIZATION_KEY.to_vec(), Some(encode(&time_ms)));
     }
 }
 

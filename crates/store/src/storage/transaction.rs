@@ -243,6 +243,7 @@ impl<'a> Transaction<'a> {
             }
             Operation::StartPeriodicSweep => {
                 self.start_sweep();
+                self.date_retokenization()?;
                 Ok(Outcome::Applied(true))
             }
             Operation::DiscardShards => {

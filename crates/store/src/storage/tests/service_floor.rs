@@ -178,3 +178,34 @@ async fn sweeps_follow_a_new_history_but_not_another_epoch() {
         assert_eq!(progress.queue.restored_at_ms.is_some(), expected);
     }
 }
+
+#[tokio::test]
+async fn first_periodic_sweep_dates_a_retokenization_without_a_time() {
+    let directory = TempDir::new().unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let mut entries = create_fixture_entries();
+    entries.truncate(3);
+    for entry in &mut entries {
+        if let openraft::EntryPayload::Normal(command) = &mut entry.payload {
+            command.unix_time_ms = None;
+        }
+    }
+    entries.extend([3, 4].map(|index| {
+        create_entry(
+            index,
+            Some(index as i64 * 1000),
+            vec![Operation::StartPeriodicSweep],
+        )
+    }));
+    let mut times_ms = Vec::new();
+    for entry in entries {
+        apply_entries(&mut storage.machine, vec![entry])
+            .await
+            .unwrap();
+        let state = storage.machine.get_current().state;
+        times_ms.extend(state.read_retokenization_time().unwrap());
+    }
+    assert_eq!(times_ms, [0, 3000, 3000]);
+}
