@@ -2,7 +2,9 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
+use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
 
@@ -10,14 +12,26 @@ use super::directory::create_private_directory;
 use super::engine_check::verify_database;
 use crate::codec::create_corruption_error;
 
-/// The smallest limit that `fjall` accepts. It bounds what a restart replays.
-const MAX_JOURNAL_BYTES: u64 = 64 << 20;
+/// It bounds what a restart replays. With less, the journal would cut a memtable of the records short.
+const MAX_JOURNAL_BYTES: u64 = 128 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
+/// The keyspace that grows with the store, in random key order (journal/import-at-scale.md).
+pub(super) const RECORDS_KEYSPACE: &str = "records";
+const MAX_RECORDS_MEMTABLE_BYTES: u64 = 64 << 20;
+/// A row is rewritten about half this many times on each level. The default of 10 costs twice the merges.
+const RECORDS_LEVEL_RATIO: f32 = 4.0;
+/// The flushed tables that start a merge. `fjall` delays writes from 20.
+const RECORDS_MERGE_TABLES: u8 = 8;
+/// The other keyspaces are queues, so a late merge finds most of their rows deleted.
+const QUEUE_MERGE_TABLES: u8 = 12;
 /// A smaller memtable is not worth a table file.
 const MIN_FLUSH_BYTES: u64 = 256 << 10;
 /// A lone worker rotates no memtable during a compaction, so memory has no bound, and it can block
 /// on its own full queue (`journal/library-mismatches.md`).
-const WORKER_COUNT: usize = 2;
+const MIN_WORKER_COUNT: usize = 2;
+/// One worker flushes, and the others merge different levels at once.
+const MAX_WORKER_COUNT: usize = 4;
+const CORES_PER_WORKER: usize = 2;
 const MAX_CACHED_FILES: usize = 256;
 /// No checksum covers a journal's sequence numbers, and `fjall` panics when they reach 2^63.
 const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
@@ -47,9 +61,10 @@ pub(super) fn open_database(path: &Path, cache_bytes: u64) -> io::Result<Databas
 pub(super) fn create_database(path: &Path, cache_bytes: u64) -> io::Result<Database> {
     // `fjall` creates its files with the process's umask, and their keys hold report IDs.
     create_private_directory(path)?;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     Database::builder(path)
         .cache_size(cache_bytes)
-        .worker_threads(WORKER_COUNT)
+        .worker_threads((core_count / CORES_PER_WORKER).clamp(MIN_WORKER_COUNT, MAX_WORKER_COUNT))
         // Ciphertext does not compress.
         .journal_compression(CompressionType::None)
         .max_journaling_size(MAX_JOURNAL_BYTES)
@@ -70,15 +85,29 @@ pub(super) fn open_keyspace(database: &Database, name: &str) -> io::Result<Keysp
 
 /// Creates a keyspace whose filters and block indexes are paged through the cache, so that its
 /// memory does not grow with its size. `lsm_tree`'s warning about small cache shards concerns
-/// unpartitioned filters, so it does not apply.
+/// unpartitioned filters, so it does not apply. Only the unmerged tables of the records, which every
+/// lookup checks, keep their filters in memory.
 pub(super) fn create_keyspace(database: &Database, name: &str) -> io::Result<Keyspace> {
+    let is_records = name == RECORDS_KEYSPACE;
+    let (memtable_bytes, strategy) = match is_records {
+        true => (
+            MAX_RECORDS_MEMTABLE_BYTES,
+            (Leveled::default().with_l0_threshold(RECORDS_MERGE_TABLES))
+                .with_level_ratio_policy(vec![RECORDS_LEVEL_RATIO]),
+        ),
+        false => (
+            MAX_MEMTABLE_BYTES,
+            Leveled::default().with_l0_threshold(QUEUE_MERGE_TABLES),
+        ),
+    };
     let create_options = || {
         KeyspaceCreateOptions::default()
-            .max_memtable_size(MAX_MEMTABLE_BYTES)
+            .max_memtable_size(memtable_bytes)
+            .compaction_strategy(Arc::new(strategy))
             .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
-            .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+            .filter_block_partitioning_policy(PartitioningPolicy::new([!is_records, true]))
             .index_block_partitioning_policy(PartitioningPolicy::all(true))
-            .filter_block_pinning_policy(PinningPolicy::all(false))
+            .filter_block_pinning_policy(PinningPolicy::new([is_records, false]))
             .index_block_pinning_policy(PinningPolicy::all(false))
     };
     database

@@ -58,18 +58,18 @@ static BYTES: [Option<(u8, u8)>; 1 << MAX_CODE_BITS] = {
 pub(super) fn append_report_id(prefix: &[u8], report_id: &[u8]) -> Vec<u8> {
     let mut key = Vec::with_capacity(prefix.len() + report_id.len());
     key.extend_from_slice(prefix);
-    let (mut bits, mut bit_count) = (0u32, 0);
+    // The unwritten bits are the lowest of `bits`.
+    let (mut bits, mut bit_count) = (0u64, 0);
     for &byte in report_id {
         let (code, length) = CODES[usize::from(byte)];
-        (bits, bit_count) = (bits << length | code, bit_count + length);
-        while bit_count >= u8::BITS {
-            bit_count -= u8::BITS;
-            key.push((bits >> bit_count) as u8);
+        (bits, bit_count) = (bits << length | u64::from(code), bit_count + length);
+        if bit_count >= u32::BITS {
+            bit_count -= u32::BITS;
+            key.extend_from_slice(&((bits >> bit_count) as u32).to_be_bytes());
         }
     }
-    if bit_count > 0 {
-        key.push((bits << (u8::BITS - bit_count)) as u8);
-    }
+    let last_bytes = ((bits << (u32::BITS - bit_count)) as u32).to_be_bytes();
+    key.extend_from_slice(&last_bytes[..bit_count.div_ceil(u8::BITS) as usize]);
     key
 }
 

@@ -10,6 +10,7 @@ use nilhaven_crypto::Token;
 use openraft::EntryPayload;
 
 use super::schema::Record;
+use super::search::list_search_keys;
 use super::state::State;
 use super::transaction::PendingTally;
 use crate::raft_types::{Entry, Operation};
@@ -19,8 +20,8 @@ use crate::report::StoredReport;
 pub(super) const MIN_PARALLEL_ITEMS: usize = 256;
 /// Results in one message. The apply waits for the first, so it is short.
 const CHUNK_REPORTS: usize = 32;
-/// More readers contend for `fjall`'s locks and block cache, and showed no gain.
-const MAX_READER_COUNT: usize = 2;
+/// Readers contend for `fjall`'s locks and block cache, but in a large store a lookup reads several files.
+const MAX_READER_COUNT: usize = 4;
 /// The readers leave the other cores to queries.
 const CORES_PER_READER: usize = 4;
 
@@ -29,9 +30,10 @@ static READER_COUNT: LazyLock<usize> = LazyLock::new(|| {
     (core_count / CORES_PER_READER).clamp(1, MAX_READER_COUNT)
 });
 
-/// What the committed state has for one save.
+/// What the committed state has for one save, and the keys that it adds.
 pub(super) struct SaveInputs {
     pub record: Option<Record<'static>>,
+    pub search_keys: Vec<Vec<u8>>,
     /// The tallies of some of the report's tokens.
     pub tallies: Vec<(Token, PendingTally)>,
 }
@@ -94,7 +96,11 @@ fn read_inputs(
         .filter(|&&token| record.is_none() && read_tokens.insert(token))
         .map(|&token| Ok((token, PendingTally::read(state, &token)?)))
         .collect::<io::Result<_>>()?;
-    Ok(SaveInputs { record, tallies })
+    Ok(SaveInputs {
+        record,
+        search_keys: list_search_keys(&state.search_key, report).collect(),
+        tallies,
+    })
 }
 
 pub(super) fn create_helper() -> Builder {

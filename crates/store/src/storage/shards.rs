@@ -238,6 +238,10 @@ impl Transaction<'_> {
                 continue;
             };
             let entries = entries.map(|entry| generation.filter_entry(entry));
+            // As for every new token of a staged import.
+            if entries == [None; 2] && timelines.iter().all(|timeline| timeline.is_empty()) {
+                continue;
+            }
             let unix_days = self.progress.unix_day..=build.get_last_day();
             let [previous_levels, levels] = [0, 1].map(|index| {
                 timelines[index].compute_day_levels(scorer, entries[index], unix_days.clone())

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::batch_sequence::SEQUENCE_PREFIX;
-use super::engine::{convert_error, sync_database};
+use super::engine::{RECORDS_KEYSPACE, convert_error, sync_database};
 use super::erasure::Erasure;
 use super::level_rules::LevelRules;
 use super::packed_id::parse_report_id;
@@ -43,7 +43,7 @@ use crate::report::ReportRecord;
 
 pub(super) const RECORDS_DIRECTORY: &str = "records";
 pub(super) const INDEX_DIRECTORY: &str = "index";
-pub(super) const STATE_KEYSPACES: &[&str] = &["records", "changes"];
+pub(super) const STATE_KEYSPACES: &[&str] = &[RECORDS_KEYSPACE, "changes"];
 /// The indexes of the keyspaces.
 pub(super) const RECORDS: usize = 0;
 pub(super) const CHANGES: usize = 1;

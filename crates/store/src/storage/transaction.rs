@@ -311,7 +311,14 @@ impl<'a> Transaction<'a> {
 
     pub(super) fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
         let inputs = self.read_ahead.as_mut().and_then(Iterator::next);
-        let (committed, tallies) = inputs.map(|inputs| (inputs.record, inputs.tallies)).unzip();
+        let (committed, search_keys, tallies) = match inputs {
+            Some(inputs) => (Some(inputs.record), inputs.search_keys, inputs.tallies),
+            None => (
+                None,
+                list_search_keys(&self.state.search_key, report).collect(),
+                Vec::new(),
+            ),
+        };
         if let Some(existing) = self.find_record(&report.content.report_id, committed)? {
             if let Some(saved) = &existing.report {
                 self.reveal_report(saved)?;
@@ -335,12 +342,11 @@ impl<'a> Transaction<'a> {
                 }
             });
         }
-        self.pending_rows.extend(
-            list_search_keys(&self.state.search_key, report).map(|key| (key, Some(Vec::new()))),
-        );
+        self.pending_rows
+            .extend(search_keys.into_iter().map(|key| (key, Some(Vec::new()))));
         let initial_state = self.schedule_expiry(report);
         if initial_state == ReportState::Live {
-            for (token, tally) in tallies.into_iter().flatten() {
+            for (token, tally) in tallies {
                 self.pending_tallies.entry(token).or_insert(tally);
             }
         }
