@@ -1,6 +1,7 @@
 # A layout for 330 million identifiers at one member
 
-**Nothing here is built.** The design comes from reading the store and the libraries. Its figures are estimates, and the stored format is unchanged.
+**Only the packed IDs are built.** The store stayed on `fjall`, with [encrypted values](encryption-at-rest.md) and [other merge settings](import-at-scale.md).
+The design comes from reading the store and the libraries, and its figures are estimates.
 
 ## Problem
 
