@@ -1,7 +1,5 @@
 # Typed step inputs, and a gateway on several threads
 
-The code that is not in the product yet is in [gateway-threads.patch](patches/gateway-threads.patch).
-
 ## The problem
 
 Members take about 60% of a cluster's CPU time, and a gateway with the default of one thread [collapses under a flood](bug-flooded-gateway-collapses.md).
@@ -32,7 +30,7 @@ It was kept as the simpler structure.
 
 `has_spare_capacity` is false from half the target standing delay, or under a window, and for one second after that. Only a queue model in a unit test has checked these thresholds.
 
-## Query threads on demand (not merged)
+## Query threads on demand (merged)
 
 The step keeps one thread, which also serves HTTP up to 5,000 queries/s. Above that, open connections move to single-threaded runtimes on half of the cores, and their sockets
 register there. They return after 2 s below half that rate. A `worker_threads` above 1 uses that many such threads permanently. Each gets a step's outcomes as one task.
@@ -55,10 +53,30 @@ The two corrections were not measured apart:
 - Steps wait out their interval explicitly. Small steps had run their curve jobs inline; those fell from 16.5% to 4.8% of the thread.
 - The driver polls the sockets between consecutive steps. By default, a Tokio runtime that is never idle does so only after 61 tasks.
 
-**It was not merged because about 1% of the answers are late, some by seconds, and the cause is unknown.** The old runtime with 8 threads has no such tail.
-Untested suspects are an HTTP/2 connection that shares one thread with a thousand others, and new connections, which the step's thread accepts.
+**It was not merged at first, because about 1% of the answers were late, some by seconds.** The old runtime with 8 threads has no such tail.
 
-The HTTP crate's 70 tests passed before the corrections, two of them new. The end-to-end modules `verdicts` and `bench`, and Clippy, passed after them. The simulator's tests were not run.
+## The tail was the accept loop
+
+With `--http2` there was no tail. With HTTP/1.1, the generator's five threads opened up to 4,096 connections each, so the node's table of 8,192 filled. Each further `accept` then evicted a connection
+and waited for its task to end. The accept loop shares the step's thread, so it took one connection in each step. The kernel had completed the others' handshakes, and their first requests waited for seconds.
+A request for `/metrics` on a new connection failed in the same runs. Now an eviction lends its permit at once. The generator also opens at most 512 connections to a node from each thread.
+
+These runs had 16 cores for the other nodes, 100,000 identifiers and the default `worker_threads`. Other work shared the host, and **its noise exceeds most differences**: one executable gave 56,063 and 44,300 verdicts/s at the same rate.
+
+| version | HTTP | queries/s | verdicts/s | late | longest, ms | host |
+|---|---|---|---|---|---|---|
+| query threads | mixed | 50,000 | 22,778; 48,462; 48,950 | 5,571; 0; 2,585 | 239; 192; 3,020 | |
+| | 2 | 50,000 | all | 0 | 186 | quiet |
+| | 2 | 56,000 | all; 44,300 | 0; 0 | 181; 186 | quiet; busy |
+| | 2 | 60,000 | 59,064 | 0 | 189 | quiet |
+| lent permits, with a full table, and no inline jobs | mixed | 50,000 | 43,022 | 5 | 202 | busy |
+| and 512 connections | mixed | 60,000 | 45,112 | 29 | 205 | busy |
+| | mixed | 130,000 | 33,182 | 13,243 | 289 | busy |
+
+Inline curve jobs take a third of the step's thread at 56,000/s. Running none above 2,000 queries in flight showed no gain (35,600 to 43,700 verdicts/s against 44,300 on the busy host), and was dropped:
+a step runs at most 64 elements, so they yield by themselves as steps lengthen.
+
+At 24,000/s in `steady.toml`, HTTP/2 alone costs the generator 42 us for each query against 34, and the nodes 635 against 585. At 50,000/s on one node it costs 20 against 28, and members 90 against 106. Hence the limit of 512.
 
 ## The roofline
 
@@ -68,7 +86,5 @@ the kernel (15%), and the tokenizer with its cache (11%).
 
 ## What remains
 
-1. Find the tail: run with `--http1` and with `--http2`, and compare `nilhaven_query_duration_seconds` with the clients' times.
-2. Then document the new meaning of `worker_threads`, model the threads in the simulator, and end the known issue.
-3. For 60,000/s, look up a group once for each message of shares, or shard the gateway by query ID.
-4. Not started: a cheaper HTTP path, steps that do only what is due, deleting the pacing controls, the overload workloads, late refusals, the clients' failover, background threads and the allocator.
+1. For 60,000/s, look up a group once for each message of shares, or shard the gateway by query ID.
+2. Not started: a cheaper HTTP path, steps that do only what is due, deleting the pacing controls, the overload workloads, late refusals, the clients' failover, background threads and the allocator.

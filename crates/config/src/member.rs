@@ -41,7 +41,7 @@ pub struct MemberConfig {
     /// The manifest chain. The node writes newer versions to it.
     #[serde(default = "get_default_manifest_dir")]
     pub manifest_dir: PathBuf,
-    /// The number of runtime threads. 1 uses the least CPU per query.
+    /// The number of threads for verdict requests. With 1, further ones start while the rate of queries is high.
     #[serde(default = "get_default_worker_threads")]
     pub worker_threads: usize,
     /// The most memory for other members' standby tables. Without it, only free memory limits them.

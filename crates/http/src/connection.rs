@@ -20,6 +20,7 @@ use crate::ServerOptions;
 use crate::body::{RequestBody, is_compression};
 use crate::client_certificates::ClientCertificate;
 use crate::connection_table::ConnectionState;
+use crate::query_threads::MovableStream;
 use crate::routes::{Router, answer_request};
 use crate::short_reads::ShortReads;
 
@@ -81,6 +82,7 @@ impl<R: Router> ConnectionServer<R> {
         shutdown: watch::Receiver<()>,
     ) -> Result<(), ConnectionError> {
         stream.set_nodelay(true)?;
+        let stream = MovableStream::new(stream);
         let header_deadline = Instant::now() + self.header_timeout;
         // Boxed, so that a connection's task does not reserve memory for both stream types.
         match &self.acceptor {

@@ -1,7 +1,7 @@
 //! Limits the number of open connections, and the memory of the headers and bodies that they buffer.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::{AbortHandle, Abortable};
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::client_certificates::ClientCertificate;
+use crate::query_threads::QueryThreads;
 use crate::response::Rejection;
 
 /// What each connection may buffer even if a shared budget is exhausted. It exceeds a usual query.
@@ -20,6 +21,10 @@ const RESERVED_BYTES_PER_CONNECTION: usize = 8 << 10;
 const UNAUTHENTICATED_SHARE_DIVISOR: usize = 8;
 /// Leaves room for health checks under a small limit.
 const MIN_UNAUTHENTICATED_CONNECTIONS: usize = 16;
+
+/// The most evicted connections whose permits are lent to new ones before they have closed. If each `accept` waited
+/// for a task, a busy thread would take one connection in each step, and the others would wait for seconds.
+const MAX_LENT_PERMITS: usize = 256;
 
 /// A memory budget that all connections share.
 #[derive(Clone, Copy)]
@@ -38,7 +43,10 @@ const BUDGET_BYTES: [usize; 3] = [32 << 20, 272 << 20, 32 << 20];
 /// The open connections of one server.
 pub(crate) struct ConnectionTable {
     max_connections: u32,
+    threads: Arc<QueryThreads>,
     permits: Arc<Semaphore>,
+    /// The permits beyond `max_connections`, which the next connections to close do not return.
+    lent_count: AtomicUsize,
     /// The tasks of the connections that have not yet sent a valid token, by sequence number.
     anonymous: Mutex<BTreeMap<u64, AbortHandle>>,
     /// Those of `anonymous` that hold buffers, and are waiting for their clients.
@@ -48,11 +56,13 @@ pub(crate) struct ConnectionTable {
 }
 
 impl ConnectionTable {
-    pub(crate) fn new(max_connections: usize) -> Self {
+    pub(crate) fn new(max_connections: usize, threads: Arc<QueryThreads>) -> Self {
         let max_connections = u32::try_from(max_connections).unwrap_or(u32::MAX);
         Self {
             max_connections,
+            threads,
             permits: Arc::new(Semaphore::new(max_connections as usize)),
+            lent_count: AtomicUsize::new(0),
             anonymous: Mutex::default(),
             buffering: Mutex::default(),
             budgets: BUDGET_BYTES.map(Semaphore::new),
@@ -65,6 +75,10 @@ impl ConnectionTable {
     pub(crate) async fn acquire_permit(&self) -> Option<OwnedSemaphorePermit> {
         if self.permits.available_permits() == 0 {
             let (_, task) = self.anonymous.lock().pop_first()?;
+            if self.lent_count.load(Relaxed) < MAX_LENT_PERMITS {
+                self.lent_count.fetch_add(1, Relaxed);
+                self.permits.add_permits(1);
+            }
             task.abort();
         }
         self.permits.clone().acquire_owned().await.ok()
@@ -87,14 +101,14 @@ impl ConnectionTable {
         self.open_connections.increment(1);
         let entry = TableEntry {
             state: state.clone(),
-            _permit: permit,
+            permit: Some(permit),
         };
         let (handle, registration) = AbortHandle::new_pair();
         self.anonymous.lock().insert(sequence, handle);
-        tokio::spawn(async move {
+        self.threads.spawn_connection(Box::pin(async move {
             let _entry = entry;
             let _ = Abortable::new(serve(state), registration).await;
-        });
+        }));
     }
 
     fn remove_anonymous(&self, sequence: u64) -> Option<AbortHandle> {
@@ -111,7 +125,7 @@ impl ConnectionTable {
 /// Removes a connection from the table when its task ends or is aborted.
 struct TableEntry {
     state: Arc<ConnectionState>,
-    _permit: OwnedSemaphorePermit,
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Drop for TableEntry {
@@ -119,6 +133,11 @@ impl Drop for TableEntry {
         let table = &self.state.table;
         table.remove_anonymous(self.state.sequence);
         table.open_connections.decrement(1);
+        let repayment =
+            (table.lent_count).fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        if let Some(permit) = self.permit.take_if(|_| repayment.is_ok()) {
+            permit.forget();
+        }
     }
 }
 
@@ -214,5 +233,30 @@ impl Drop for MemoryCharge {
             .reserved_bytes
             .add_permits(self.reserved_bytes);
         self.connection.table.budgets[self.budget as usize].add_permits(self.shared_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt as _;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_eviction_does_not_delay_the_next_connection_and_the_limit_returns() {
+        let table = Arc::new(ConnectionTable::new(
+            4,
+            QueryThreads::new(Default::default()),
+        ));
+        // No connection's task runs during this loop.
+        for sequence in 0..100 {
+            let permit = table.acquire_permit().now_or_never().flatten().unwrap();
+            table.spawn_connection(permit, sequence, |_| std::future::pending());
+        }
+        while table.lent_count.load(Relaxed) > 0 {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(table.anonymous.lock().len(), 4);
+        assert_eq!(table.permits.available_permits(), 0);
     }
 }

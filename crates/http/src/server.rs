@@ -12,6 +12,7 @@ use tokio::task::JoinHandle;
 use crate::connection::ConnectionServer;
 use crate::connection_table::ConnectionTable;
 use crate::exposition::{install_metrics_recorder, run_metrics_upkeep};
+use crate::query_threads::{QueryThreadOptions, QueryThreads};
 use crate::routes::{AggregatorRouter, MemberRouter, Router};
 use crate::{AggregatorBackend, ClientVerifier, MemberBackend, OidcVerifier, ServerCertificate};
 
@@ -44,6 +45,8 @@ pub struct ServerOptions {
     pub body_timeout: Duration,
     /// A connection is closed after between one and two times this long without a new request.
     pub idle_timeout: Duration,
+    /// By default there are none.
+    pub query_threads: QueryThreadOptions,
 }
 
 impl ServerOptions {
@@ -59,6 +62,7 @@ impl ServerOptions {
             body_timeout: Duration::from_secs(30),
             // Above the 90 s of common client pools, so that the client is the side that closes.
             idle_timeout: Duration::from_secs(120),
+            query_threads: QueryThreadOptions::default(),
         }
     }
 }
@@ -127,7 +131,9 @@ pub fn serve_member(
     options: ServerOptions,
 ) -> Result<HttpServer, ServeError> {
     install_metrics_recorder();
-    start_server(listener, tls, MemberRouter::new(backend, &options), options)
+    let threads = QueryThreads::new(options.query_threads);
+    let router = MemberRouter::new(backend, threads.clone(), &options);
+    start_server(listener, tls, router, threads, options)
 }
 
 /// Starts an aggregator node's server on the current runtime.
@@ -142,6 +148,7 @@ pub fn serve_aggregator(
         listener,
         tls,
         AggregatorRouter::new(backend, &options),
+        QueryThreads::new(QueryThreadOptions::default()),
         options,
     )
 }
@@ -150,6 +157,7 @@ fn start_server(
     listener: TcpListener,
     tls: Option<TlsIdentity>,
     router: impl Router,
+    threads: Arc<QueryThreads>,
     options: ServerOptions,
 ) -> Result<HttpServer, ServeError> {
     let local_address = listener.local_addr()?;
@@ -167,7 +175,7 @@ fn start_server(
         .transpose()?;
     let server = Arc::new(ConnectionServer::new(router, acceptor, &options));
     let (shutdown_sender, mut shutdown) = watch::channel(());
-    let table = Arc::new(ConnectionTable::new(options.max_connections));
+    let table = Arc::new(ConnectionTable::new(options.max_connections, threads));
     let metrics_upkeep = crate::background::RUNTIME.spawn(run_metrics_upkeep());
     let accept_task = tokio::spawn(async move {
         tokio::select! {

@@ -27,6 +27,16 @@ pub fn set_wake_interval(interval: Micros) {
     WAKE_INTERVAL.set(interval);
 }
 
+/// Blocks the calling thread until `wake_at`. That time does not count as work.
+pub fn sleep_until(wake_at: Micros) {
+    if let Some(duration) = wake_at.checked_sub(read_monotonic()) {
+        std::thread::sleep(Duration::from_micros(duration));
+        let mut pacer = PACER.get();
+        pacer.observe_wake(0, WAKE_INTERVAL.get(), wake_at);
+        PACER.set(pacer);
+    }
+}
+
 /// Makes the threads of `builder` wake at most once per interval while they are busy.
 pub fn pace_wakes(builder: &mut Builder) {
     builder.on_thread_park(|| {

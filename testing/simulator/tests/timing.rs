@@ -246,7 +246,7 @@ fn known_issue_verdicts_omit_running_members_at_the_peak() {
     check_summary(&NOISY, is_complete, "only complete verdicts");
 }
 
-/// A gateway with the default of one worker thread.
+/// A gateway with one core, which has no query threads.
 #[test]
 #[should_panic(expected = "expected under 0.001 late, and 90%")]
 fn known_issue_a_small_gateway_collapses_at_eight_times_its_capacity() {

@@ -19,6 +19,7 @@ use super::{
     parse_parameters, reject_method, rescoring, tokens,
 };
 use crate::background::join_handler;
+use crate::query_threads::QueryThreads;
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, ServerOptions};
@@ -28,16 +29,22 @@ pub(crate) struct MemberRouter<B> {
     verdicts: Arc<VerdictRoutes<B>>,
     reports: ReportRoutes<B>,
     backend: Arc<B>,
+    threads: Arc<QueryThreads>,
 }
 
 impl<B: MemberBackend> MemberRouter<B> {
-    pub(crate) fn new(backend: Arc<B>, options: &ServerOptions) -> Self {
+    pub(crate) fn new(
+        backend: Arc<B>,
+        threads: Arc<QueryThreads>,
+        options: &ServerOptions,
+    ) -> Self {
         let metrics = Arc::new(RequestMetrics::register());
         Self {
             node: NodeRoutes::new(backend.clone(), NodeRole::Member, options),
             verdicts: Arc::new(VerdictRoutes::new(backend.clone(), metrics.clone())),
             reports: ReportRoutes::new(backend.clone(), metrics),
             backend,
+            threads,
         }
     }
 
@@ -294,6 +301,7 @@ impl<B: MemberBackend> Router for MemberRouter<B> {
         if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
             let authorizer = &self.node.authorizer;
             let received_at = Instant::now();
+            self.threads.observe_query(received_at);
             let is_cancellable = request.version() == hyper::Version::HTTP_2;
             let (token, body) = split_request(request)?;
             if (authorizer.authorize_query(&token, received_at).await?).is_none() {

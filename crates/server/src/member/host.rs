@@ -47,6 +47,10 @@ impl Host<MemberNode> for MemberHost {
         }
     }
 
+    fn finish_step(&mut self) {
+        self.queries.finish_step();
+    }
+
     fn handle_event(&mut self, event: MemberEvent) {
         let node = &self.node;
         match event {

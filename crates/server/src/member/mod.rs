@@ -19,6 +19,7 @@ mod observed_time;
 mod query;
 mod query_log;
 mod query_queue;
+mod query_threads;
 mod reports;
 mod retokenization;
 mod staging;
@@ -42,7 +43,7 @@ use crate::member::node::Node;
 /// Runs a member node until SIGTERM or SIGINT, and then drains it.
 pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
-    build_runtime(config.worker_threads)?.block_on(async {
+    build_runtime(1)?.block_on(async {
         let shutdown = listen_for_shutdown()?;
         let reloader = CertificateReloader::install(&config.http)?;
         nilhaven_identifier::warm_up();
@@ -64,7 +65,8 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         tokio::spawn(certificate.maintain(Arc::clone(&node)));
         node.wait_for_start().await;
         request_query_priority();
-        let (listener, tls, options) = bind_http(&config.http).await?;
+        let (listener, tls, mut options) = bind_http(&config.http).await?;
+        options.query_threads = query_threads::create_thread_options(config.worker_threads);
         let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
         reloader.start(&server);
         tracing::info!(node = %config.node_id(), "member node started");

@@ -10,11 +10,12 @@ use nilhaven_protocol::message::{Allowance, Rejection};
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::tally::Tally;
 use nilhaven_protocol::time::Micros;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
 use crate::clock::{convert_to_micros, read_monotonic};
 use crate::member::node::Node;
 use crate::member::query_queue::QueuedQuery;
+use crate::member::query_threads::create_reply_channel;
 
 /// Counts opened values that no honest members could have produced.
 pub const INVALID_VALUE_METRIC: &str = "nilhaven_sums_out_of_range_total";
@@ -93,7 +94,7 @@ impl Node {
             is_background: query.is_background,
         };
         let had_committee_time = self.has_committee_time();
-        let (reply_sender, receiver) = oneshot::channel();
+        let (reply_sender, receiver) = create_reply_channel();
         if self.queries.queue_query(QueuedQuery {
             query: request,
             received_at: convert_to_micros(query.received_at),

@@ -6,18 +6,19 @@ use foldhash::HashMap;
 use nilhaven_protocol::driver::MAX_QUERIES_PER_STEP;
 use nilhaven_protocol::member::{MemberNode, Outcome, Query, Ticket};
 use nilhaven_protocol::message::Rejection;
+use nilhaven_protocol::node::Node as _;
 use nilhaven_protocol::time::{Micros, Now};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
 use super::query_log::QueryLog;
+use super::query_threads::{ReplyBatches, ReplySender};
 use super::state_copy::StateCopy;
 
 /// A query that no step has taken yet.
 pub struct QueuedQuery {
     pub query: Query,
     pub received_at: Micros,
-    pub reply_sender: oneshot::Sender<Outcome>,
+    pub reply_sender: ReplySender,
 }
 
 /// What verdict requests share with the state machine's steps.
@@ -42,16 +43,21 @@ impl Queries {
 pub struct QueryTable {
     /// Those that exceeded [`MAX_QUERIES_PER_STEP`].
     backlog: VecDeque<QueuedQuery>,
-    reply_senders: HashMap<Ticket, oneshot::Sender<Outcome>>,
+    reply_senders: HashMap<Ticket, ReplySender>,
+    replies: ReplyBatches,
+    /// The earliest start of the next step, if this one has taken a query from a query thread.
+    next_step_at: Option<Micros>,
 }
 
 impl QueryTable {
     /// Starts or refuses the queued queries, in their order.
     pub fn start_queries(&mut self, queries: &Queries, state: &mut MemberNode, now: Now) {
         self.backlog.extend(queries.queue.lock().drain(..));
-        if self.backlog.is_empty() {
+        let Some(newest) = self.backlog.back() else {
             return;
-        }
+        };
+        self.next_step_at = (newest.reply_sender.is_on_query_thread())
+            .then(|| now.monotonic + state.get_wake_interval());
         queries.state_copy.copy_state(state, now);
         let query_count = self.backlog.len().min(MAX_QUERIES_PER_STEP);
         for queued in self.backlog.drain(..query_count) {
@@ -64,11 +70,8 @@ impl QueryTable {
                 self.reply_senders.insert(ticket, queued.reply_sender);
             } else {
                 queries.log.record_shed_query(query.query_id, now.monotonic);
-                drop(
-                    queued
-                        .reply_sender
-                        .send(Outcome::Rejected(Rejection::Overloaded)),
-                );
+                let outcome = Outcome::Rejected(Rejection::Overloaded);
+                self.replies.add_reply(queued.reply_sender, outcome);
             }
         }
     }
@@ -78,9 +81,20 @@ impl QueryTable {
         !self.backlog.is_empty()
     }
 
+    /// Sends the step's outcomes, and waits out the wake interval if query threads are in use. Their
+    /// requests would keep the runtime from going idle, which is where it is otherwise paced.
+    pub fn finish_step(&mut self) {
+        self.replies.send_replies();
+        if let Some(next_step_at) = self.next_step_at.take()
+            && !self.has_backlog()
+        {
+            crate::wake_pacing::sleep_until(next_step_at);
+        }
+    }
+
     pub fn finish_query(&mut self, ticket: Ticket, outcome: Outcome) {
         if let Some(sender) = self.reply_senders.remove(&ticket) {
-            drop(sender.send(outcome));
+            self.replies.add_reply(sender, outcome);
         }
     }
 }

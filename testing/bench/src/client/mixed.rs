@@ -13,8 +13,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use super::http2::Multiplexer;
 use super::{Origin, Request, Response, Stream, http1};
 
-/// Half of what a node accepts.
-const MAX_CONNECTIONS_PER_NODE: usize = 4096;
+/// For each thread of the generator, so 16 threads stay within what a node accepts. They carry about 3,500 queries/s,
+/// and at higher rates HTTP/2 is the cheaper version, since many requests share a packet.
+const MAX_CONNECTIONS_PER_NODE: usize = 512;
 /// Spreads the pool's growth after a burst, so that accepting connections does not delay the node.
 const MAX_CONCURRENT_CONNECTS: usize = 8;
 
