@@ -28,7 +28,7 @@ use crate::{Checker, Fixture, Frame, Load, Mode, Request, START_UNIX_MS, Scenari
 
 /// The number of nodes of each member in [`Mode::System`].
 pub(crate) const NODES_PER_MEMBER: u8 = 2;
-/// The same in [`Mode::Load`].
+/// The default in [`Mode::Load`].
 pub(crate) const LOAD_NODES_PER_MEMBER: u8 = 3;
 
 /// A query that has ended at a gateway.
@@ -176,7 +176,9 @@ impl Cluster {
         let node_count = match self.fixture.scenario.mode {
             Mode::Registers => 0,
             Mode::System => NODES_PER_MEMBER,
-            Mode::Load(_) => LOAD_NODES_PER_MEMBER,
+            Mode::Load(_) => {
+                (self.load.as_ref()).map_or(LOAD_NODES_PER_MEMBER, |load| load.nodes_per_member)
+            }
         };
         (0..node_count)
             .map(|node| NodeId::Member { member, node })

@@ -136,6 +136,8 @@ pub struct Phase {
 pub struct Load {
     /// The number of members.
     pub member_count: u16,
+    /// The number of nodes of each member.
+    pub nodes_per_member: u8,
     /// The number of aggregators. [`RoundTrips::Sites`] has room for five.
     pub aggregator_count: u8,
     /// How many members stop before the traffic begins, after they have published their tables.
@@ -185,6 +187,7 @@ impl Default for Load {
         };
         Self {
             member_count: 40,
+            nodes_per_member: LOAD_NODES_PER_MEMBER,
             aggregator_count: 5,
             absent_member_count: 0,
             uncovered_member: None,

@@ -107,7 +107,20 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         member_count: 8,
     };
     gateway.hardware.has_large_gateways = true;
+    let with_members = |base: &Load, member_count: u16, rate| {
+        let mut load = Load {
+            member_count,
+            nodes_per_member: 1,
+            absent_member_count: usize::from(member_count) / 20,
+            ..base.clone().with_rate(rate)
+        };
+        // A member's only node stalls as often as a whole member does.
+        load.delays.scoring.node_stall_fraction = 0.0;
+        load
+    };
     vec![
+        ("200-members", with_members(&quiet, 200, 12_000.0)),
+        ("400-members", with_members(&quiet, 400, 2_000.0)),
         ("quiet", quiet),
         ("short-pauses", short_pauses),
         ("maintenance", maintenance),

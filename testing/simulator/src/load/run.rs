@@ -15,7 +15,6 @@ use rand_distr::Gamma;
 use rayon::prelude::*;
 
 use super::{Failure, Load, LoadResult, Phase, QueryRecord};
-use crate::cluster::LOAD_NODES_PER_MEMBER;
 use crate::{Cluster, Fixture, Mode, Request, Scenario, SimulationRng, Statistics, Violation};
 
 /// How long nodes take to recover, connect, measure their links and publish their tables.
@@ -306,7 +305,7 @@ impl<'a> Run<'a> {
             {
                 call.retry_count += 1;
                 if !self.load.has_one_gateway {
-                    call.node = (call.node + 1) % LOAD_NODES_PER_MEMBER;
+                    call.node = (call.node + 1) % self.load.nodes_per_member;
                 }
                 self.cluster.submit_request(call.request, call.node);
             }
