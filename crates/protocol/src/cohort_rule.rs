@@ -7,7 +7,7 @@
 //! Coordinators apply the rule to masked values and acceptors to mask shares, so the masks cancel
 //! only for a set that obeys it. `journal/cohorts.md` compares other rules.
 
-use std::ops::AddAssign;
+use std::ops::{Add, AddAssign, Sub};
 
 use crate::consortium::Consortium;
 use crate::member_set::MemberSet;
@@ -50,7 +50,8 @@ impl<'a> WholeCohorts<'a> {
         live: &MemberSet,
         covered: impl IntoIterator<Item = usize>,
     ) -> Self {
-        let present: MemberSet = live.iter().chain(covered).collect();
+        let mut present = live.clone();
+        covered.into_iter().for_each(|index| present.insert(index));
         let (mut member_count, mut live_count) = (0, 0);
         let create_state = |cohort: &Vec<usize>| {
             let count_in = |set: &MemberSet| {
@@ -126,23 +127,44 @@ impl<'a> WholeCohorts<'a> {
         sets: &[ResponderSet],
         sums: &mut [T],
     ) {
-        if self.are_all_whole() {
-            return sums
-                .iter_mut()
-                .zip(values)
-                .for_each(|(sum, value)| *sum += value);
-        }
-        let is_counted = self.create_membership_test(member_index);
+        let is_whole = self.is_in_whole_cohort(member_index);
         for ((sum, set), value) in sums.iter_mut().zip(sets).zip(values) {
-            if is_counted(set) {
+            if is_whole
+                != self
+                    .list_differences(set)
+                    .any(|index| index == member_index)
+            {
                 *sum += value;
             }
         }
     }
 
-    /// Returns whether each of `sets` has the present member `member_index`.
-    pub fn is_counted_in_all(&self, member_index: usize, sets: &[ResponderSet]) -> bool {
-        self.are_all_whole() || sets.iter().all(self.create_membership_test(member_index))
+    /// Turns `sums` over the members of whole cohorts into sums over `sets`. `read_value` takes the index
+    /// of a present member and a position in `sums`.
+    pub fn apply_differences<T: Copy + Add<Output = T> + Sub<Output = T>>(
+        &self,
+        sets: &[ResponderSet],
+        sums: &mut [T],
+        mut read_value: impl FnMut(usize, usize) -> T,
+    ) {
+        if self.are_all_whole() {
+            return;
+        }
+        for (position, (sum, set)) in sums.iter_mut().zip(sets).enumerate() {
+            for member_index in self.list_differences(set) {
+                let value = read_value(member_index, position);
+                *sum = if self.is_in_whole_cohort(member_index) {
+                    *sum - value
+                } else {
+                    *sum + value
+                };
+            }
+        }
+    }
+
+    /// Returns whether all members of the cohort of `member_index` are present.
+    pub fn is_in_whole_cohort(&self, member_index: usize) -> bool {
+        self.cohorts[self.consortium.cohort_indices[member_index]].missing_count == 0
     }
 
     /// Returns whether every member is present.
@@ -150,17 +172,16 @@ impl<'a> WholeCohorts<'a> {
         self.member_count == self.consortium.cohort_indices.len()
     }
 
-    /// Returns a test of whether a set has the present member `member_index`.
-    fn create_membership_test(&self, member_index: usize) -> impl Fn(&ResponderSet) -> bool {
-        let cohort = self.consortium.cohort_indices[member_index];
-        let is_whole = self.cohorts[cohort].missing_count == 0;
-        move |set| {
-            if set.mate_cohorts.contains(&cohort) {
-                set.is_mate_unit_whole || set.querier_index == member_index
-            } else {
-                is_whole
-            }
-        }
+    /// Lists the members that are in `set` or in a whole cohort, but not in both. All of them are present.
+    fn list_differences(&self, set: &ResponderSet) -> impl Iterator<Item = usize> {
+        let [own, joined] = set.mate_cohorts;
+        let cohorts = std::iter::once(own).chain((joined != own).then_some(joined));
+        let mates = cohorts.flat_map(|cohort| &self.consortium.cohorts[cohort]);
+        mates.copied().filter(|&index| {
+            let is_counted = self.present.contains(index)
+                && (set.is_mate_unit_whole || set.querier_index == index);
+            is_counted != self.is_in_whole_cohort(index)
+        })
     }
 }
 

@@ -16,6 +16,7 @@ impl MemberSet {
     }
 
     /// Returns whether the set holds `member_index`.
+    #[inline]
     pub fn contains(&self, member_index: usize) -> bool {
         self.0
             .get(member_index / 8)

@@ -36,19 +36,20 @@ pub(super) fn sum_mask_shares(
         return sum_stored_mask_shares(scoring.format, live.chain(covered), cohorts, labels, sets);
     }
 
-    let mut sums = vec![Contribution::default(); labels.len()];
-    // Nearly always every member counts in every set, and one pass adds all of them.
-    let mut common_responses = Vec::with_capacity(seeds.len());
+    let mut responses = vec![None; seeds.len()];
+    let mut whole_responses = Vec::with_capacity(seeds.len());
     for (index, response) in live.chain(covered) {
-        if cohorts.is_counted_in_all(index, sets) {
-            common_responses.push(response);
-        } else {
-            let mut shares = vec![Contribution::default(); labels.len()];
-            add_contribution_mask_shares(&[response], labels, &mut shares);
-            cohorts.add_member(index, shares.into_iter(), sets, &mut sums);
-        }
+        responses[index] = Some(response);
+        whole_responses.extend(cohorts.is_in_whole_cohort(index).then_some(response));
     }
-    add_contribution_mask_shares(&common_responses, labels, &mut sums);
+    let mut sums = vec![Contribution::default(); labels.len()];
+    add_contribution_mask_shares(&whole_responses, labels, &mut sums);
+    cohorts.apply_differences(sets, &mut sums, |index, position| {
+        let response = responses[index].expect("the member is present");
+        let mut share = [Contribution::default()];
+        add_contribution_mask_shares(&[response], &[labels[position]], &mut share);
+        share[0]
+    });
     sums
 }
 

@@ -17,6 +17,7 @@ impl Collection {
         for slot in self.open.iter_mut().flat_map(|query| &mut query.slots) {
             *slot += u32::from(*slot as usize >= audit_slot);
         }
+        self.live_sums.push(Default::default());
         self.digest = batch.compute_digest(&self.version.consortium.hash);
         self.audit_token = Some((seed, audit_slot));
     }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nilhaven_crypto::sharing::Contribution;
 use smallvec::SmallVec;
 
+use super::cover::DecodedValues;
 use super::{Collection, Context, OpenQuery};
 use crate::aggregator::node::AggregatorEvent;
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
@@ -50,9 +50,10 @@ impl Collection {
         queries: Vec<OpenQuery>,
         context: &mut Context<'_>,
     ) -> BTreeMap<MemberSet, Vec<OpenQuery>> {
-        let absent = (self.missing.iter().copied())
-            .filter(|&index| choice.iter().all(|cover| cover.0 != index));
-        if absent.clone().next().is_none() {
+        let is_uncovered =
+            |index: &usize| choice.binary_search_by_key(index, |cover| cover.0).is_err();
+        let absent = Vec::from_iter(self.list_missing().filter(is_uncovered));
+        if absent.is_empty() {
             return [(MemberSet::default(), queries)].into();
         }
         let mut by_querier = BTreeMap::<usize, MemberSet>::new();
@@ -62,7 +63,7 @@ impl Collection {
                 context.transitions.list_excluded_members(
                     &self.version.consortium,
                     query.querier_index,
-                    absent.clone(),
+                    absent.iter().copied(),
                     context.cover_plan,
                 )
             });
@@ -94,26 +95,59 @@ impl Collection {
             }
             covers.push((owner_index, cover.select_values(None), cover));
         }
-        let mut groups = BTreeMap::<CoverChoice, Vec<OpenQuery>>::new();
-        for query in queries {
-            let choice = covers
-                .iter_mut()
-                .filter_map(|(owner_index, usual_position, cover)| {
-                    let position = if cover.has_vote(query.querier_index) {
-                        cover.select_values(Some(query.querier_index))?
+        let voters: MemberSet = covers
+            .iter()
+            .flat_map(|cover| cover.2.list_voters())
+            .collect();
+        let mut select_covers = |querier_index: Option<usize>| -> CoverChoice {
+            (covers.iter_mut())
+                .filter_map(|(index, usual_position, cover)| {
+                    let has_voted = cover
+                        .list_voters()
+                        .any(|voter| Some(voter) == querier_index);
+                    let position = if has_voted {
+                        cover.select_values(querier_index)
                     } else {
-                        (*usual_position)?
+                        *usual_position
                     };
-                    let values = &cover.decoded[position].values;
-                    let is_decoded = query
+                    Some((*index, position?))
+                })
+                .collect()
+        };
+        let mut by_voter = BTreeMap::<Option<usize>, Vec<OpenQuery>>::new();
+        for query in queries {
+            let voter = Some(query.querier_index).filter(|&index| voters.contains(index));
+            by_voter.entry(voter).or_default().push(query);
+        }
+        let choices = Vec::from_iter(by_voter.keys().map(|&voter| select_covers(voter)));
+
+        let mut groups = BTreeMap::<CoverChoice, Vec<OpenQuery>>::new();
+        for (choice, queries) in choices.into_iter().zip(by_voter.into_values()) {
+            if !choice
+                .iter()
+                .any(|&cover| self.get_decoded_values(cover).has_gaps)
+            {
+                groups.entry(choice).or_default().extend(queries);
+                continue;
+            }
+            for query in queries {
+                let decoded = choice.iter().copied().filter(|&cover| {
+                    let values = &self.get_decoded_values(cover).values;
+                    query
                         .slots
                         .iter()
-                        .all(|&slot| values[slot as usize].is_some());
-                    is_decoded.then_some((*owner_index, position))
+                        .all(|&slot| values[slot as usize].is_some())
                 });
-            groups.entry(choice.collect()).or_default().push(query);
+                groups.entry(decoded.collect()).or_default().push(query);
+            }
         }
         groups
+    }
+
+    /// Returns the values of one element of a [`CoverChoice`].
+    fn get_decoded_values(&self, (owner_index, position): (usize, usize)) -> &DecodedValues {
+        let cover = self.members[owner_index].cover.as_ref();
+        &cover.expect("the member is covered").decoded[position]
     }
 
     fn propose_sums(
@@ -128,13 +162,7 @@ impl Collection {
             (self.members.iter().enumerate()).filter(|(index, _)| !excluded.contains(*index));
         let choice = choice.iter().filter(|cover| !excluded.contains(cover.0));
         let live = members.filter_map(|(index, progress)| Some((index, progress.scores.as_ref()?)));
-        let covered = choice.clone().map(|&(index, position)| {
-            let cover = self.members[index].cover.as_ref();
-            (
-                index,
-                &cover.expect("the member is covered").decoded[position],
-            )
-        });
+        let covered = (choice.clone()).map(|&cover| (cover.0, self.get_decoded_values(cover)));
         let answered = live.clone().map(|(index, _)| index).collect();
         let cohorts = WholeCohorts::new(
             &self.version.consortium,
@@ -167,21 +195,32 @@ impl Collection {
         if closed.is_empty() {
             return;
         }
-        let mut sums = vec![Contribution::default(); slots.len()];
-        for (index, scores) in live.clone() {
-            cohorts.add_member(
-                index,
-                slots.iter().map(|&slot| scores.values[slot]),
-                &sets,
-                &mut sums,
-            );
+        let read_value = |index: usize, position: usize| match &self.members[index].scores {
+            Some(scores) => scores.values[slots[position]],
+            None => {
+                let cover = covered.clone().find(|cover| cover.0 == index);
+                cover
+                    .expect("the member is present")
+                    .1
+                    .get_value(slots[position])
+            }
+        };
+        let mut sums = Vec::from_iter(slots.iter().map(|&slot| self.live_sums[slot]));
+        for (index, progress) in self.members.iter().enumerate() {
+            if let Some(scores) = &progress.scores
+                && !cohorts.is_in_whole_cohort(index)
+            {
+                for (sum, &slot) in sums.iter_mut().zip(&slots) {
+                    *sum = *sum - scores.values[slot];
+                }
+            }
         }
-        for (index, decoded) in covered.clone() {
-            let values = slots
-                .iter()
-                .map(|&slot| decoded.values[slot].expect("the query's tokens are decoded"));
-            cohorts.add_member(index, values, &sets, &mut sums);
+        for (_, decoded) in (covered.clone()).filter(|cover| cohorts.is_in_whole_cohort(cover.0)) {
+            for (sum, &slot) in sums.iter_mut().zip(&slots) {
+                *sum += decoded.get_value(slot);
+            }
         }
+        cohorts.apply_differences(&sets, &mut sums, read_value);
 
         let mut sums = sums.into_iter();
         let entries = closed.iter().map(|query| {

@@ -9,7 +9,7 @@ use nilhaven_standby::{HolderKind, OwnerCover, VersionId, decode_answers};
 use smallvec::SmallVec;
 
 use super::requests::Requests;
-use crate::aggregator::responders::{Responders, Timeliness};
+use crate::aggregator::responders::{Deadline, Responders, Timeliness};
 use crate::consortium::Consortium;
 use crate::message::{NodeBits, Part, StandbyReply, StandbyRequest, Words};
 use crate::time::Micros;
@@ -35,7 +35,7 @@ struct Holder {
 /// The holders of one kind that have the version.
 struct HolderGroup {
     holders: Vec<Holder>,
-    /// The votes of the words that `select_words(None)` returns, or 0. Every poll of the batch reads it.
+    /// The votes of the words that `select_words(None)` returns, or 0.
     vote_count: usize,
 }
 
@@ -105,6 +105,15 @@ pub(super) struct DecodedValues {
     pub cover: Cover,
     /// `None` for the few tokens whose words do not decode.
     pub values: Vec<Option<Contribution>>,
+    /// Whether any of `values` is `None`.
+    pub has_gaps: bool,
+}
+
+impl DecodedValues {
+    /// Returns the value of a token that has decoded.
+    pub fn get_value(&self, slot: usize) -> Contribution {
+        self.values[slot].expect("the query's tokens are decoded")
+    }
 }
 
 pub(super) struct CoverProgress {
@@ -157,6 +166,23 @@ impl CoverProgress {
     /// Returns whether there are words of each kind, which all queries but their holders' own can use.
     pub fn has_words(&self) -> bool {
         self.groups.iter().all(|group| group.vote_count > 0)
+    }
+
+    /// Returns when the first request to a holder becomes late, or `None` unless the timely requests suffice.
+    pub fn get_deadline(&self, responders: &Responders, now: Micros) -> Option<Deadline> {
+        let get_deadline = |holder: &Holder| {
+            let deadlines = (holder.pending.iter()).filter_map(|&(node, sent_at)| {
+                responders.get_deadline(holder.member, node, sent_at, now)
+            });
+            deadlines.reduce(Deadline::min)
+        };
+        let is_on_time = |holder: &Holder| get_deadline(holder).is_some();
+        if (self.groups.iter()).any(|group| group.get_needed_part(is_on_time).is_some()) {
+            return None;
+        }
+        let open_groups = self.groups.iter().filter(|group| !group.is_confirmed());
+        let holders = open_groups.flat_map(|group| &group.holders);
+        holders.filter_map(get_deadline).reduce(Deadline::min)
     }
 
     /// Adds the requests that are due. Returns whether an answer that may still arrive would help.
@@ -300,10 +326,10 @@ impl CoverProgress {
         holder.pending.clear();
     }
 
-    /// Returns whether the member `member_index` has voted, so that its own queries may differ.
-    pub fn has_vote(&self, member_index: usize) -> bool {
-        let mut holders = self.groups.iter().flat_map(|group| &group.holders);
-        holders.any(|holder| holder.member_index == member_index && holder.hash.is_some())
+    /// Lists the indices of the members that have voted, and whose own queries may therefore differ.
+    pub fn list_voters(&self) -> impl Iterator<Item = usize> {
+        let holders = self.groups.iter().flat_map(|group| &group.holders);
+        holders.filter_map(|holder| holder.hash.map(|_| holder.member_index))
     }
 
     /// Returns the position in `decoded` of the values for a query of the member `querier_index`, or
@@ -328,6 +354,9 @@ impl CoverProgress {
         );
         let blinds = key_words.negated_blinds.as_ref()?;
         let blinded_values = decode_answers(&table_words.bytes, &key_words.bytes).into_iter();
+        let values = Vec::from_iter(
+            (blinded_values.zip(&blinds.values)).map(|(value, blind)| Some(value? + *blind)),
+        );
         self.decoded.push(DecodedValues {
             positions,
             cover: Cover {
@@ -335,10 +364,8 @@ impl CoverProgress {
                 key_holder_index: key_holder.member_index as u16,
                 nonce: blinds.nonce,
             },
-            values: blinded_values
-                .zip(&blinds.values)
-                .map(|(value, blind)| Some(value? + *blind))
-                .collect(),
+            has_gaps: values.contains(&None),
+            values,
         });
         Some(self.decoded.len() - 1)
     }
