@@ -6,7 +6,9 @@ use crate::time::Micros;
 /// 100 Mbit/s, which covers five members at the peak rate.
 const BYTES_PER_SECOND: f64 = 12.5e6;
 /// The hedges of a few stalls that begin at once.
-const BURST_BYTES: f64 = 1e6;
+const MIN_BURST_BYTES: f64 = 1e6;
+/// The number of members that are stalled or late at once grows with the consortium.
+const BURST_BYTES_PER_MEMBER: f64 = 25e3;
 
 /// Limits a coordinator's speculative requests to as many bytes as its necessary ones, plus a fixed rate
 /// that no link notices. Hedges therefore cannot multiply the traffic of a congested network.
@@ -22,7 +24,7 @@ pub(crate) struct HedgeBudget {
 impl Default for HedgeBudget {
     fn default() -> Self {
         Self {
-            bucket: TokenBucket::new(BYTES_PER_SECOND, BURST_BYTES),
+            bucket: TokenBucket::new(BYTES_PER_SECOND, MIN_BURST_BYTES),
             necessary_bytes: 0,
             speculative_bytes: 0,
         }
@@ -30,7 +32,9 @@ impl Default for HedgeBudget {
 }
 
 impl HedgeBudget {
-    pub fn advance_time(&mut self, now: Micros) {
+    pub fn advance_time(&mut self, member_count: usize, now: Micros) {
+        let burst_bytes = (member_count as f64 * BURST_BYTES_PER_MEMBER).max(MIN_BURST_BYTES);
+        self.bucket.set_limits(BYTES_PER_SECOND, burst_bytes);
         self.bucket.refill(now);
     }
 
@@ -45,5 +49,27 @@ impl HedgeBudget {
             return false;
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many covers of 200 kB may follow `necessary_bytes` of one batch.
+    fn count_covers(member_count: usize, necessary_bytes: usize) -> usize {
+        let mut budget = HedgeBudget::default();
+        budget.advance_time(member_count, 0);
+        budget.add_request(necessary_bytes, false);
+        (0..)
+            .take_while(|_| budget.add_request(200_000, true))
+            .count()
+    }
+
+    #[test]
+    fn a_large_consortium_keeps_the_credit_of_a_large_batch() {
+        assert_eq!(count_covers(40, 5_000_000), 5);
+        assert_eq!(count_covers(400, 5_000_000), 30);
+        assert_eq!(count_covers(400, 0), 5);
     }
 }

@@ -122,7 +122,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
         min_responders: approved.0,
         cohort_size: approved.1,
     });
-    let mut responders = Responders::new(MEMBER_COUNT.into());
+    let mut responders = Responders::new();
     let approved_hash = (scenario.approved_version)
         .map(|number| (MemberId(0), versions.get(number).unwrap().consortium.hash));
     let mut transitions = Transitions::new(versions);
