@@ -12,6 +12,8 @@ pub const MAX_QUERIES_PER_STEP: usize = 256;
 const INLINE_ELEMENT_LIMIT: usize = 64;
 /// How many elements a server's evaluation counts as. It is slower, and delays every link of an aggregator.
 const EVALUATION_WEIGHT: usize = 8;
+/// How many tokens of a cover decode in the time of one element.
+const COVER_TOKENS_PER_ELEMENT: usize = 4;
 
 /// What a step needs from its environment.
 pub trait Executor<T> {
@@ -37,6 +39,7 @@ pub fn run_step<N: Node>(node: &mut N, executor: &mut impl Executor<N::JobOutput
                 _ if job.is_bulk => usize::MAX,
                 JobKind::Vote | JobKind::ReadPage => usize::MAX,
                 JobKind::Evaluate { .. } => EVALUATION_WEIGHT * job.item_count,
+                JobKind::DecodeCover => job.item_count.div_ceil(COVER_TOKENS_PER_ELEMENT),
                 JobKind::Blind | JobKind::Finalize => job.item_count,
             };
             if cost > inline_capacity {

@@ -64,6 +64,8 @@ pub enum JobKind {
     },
     /// Combines partial evaluations into tokens.
     Finalize,
+    /// Decodes the words of one absent member's holders.
+    DecodeCover,
     /// Runs the acceptor on its queued messages. It may block on disk reads.
     Vote,
     /// Reads decisions for a recovering peer. It blocks on disk reads.
@@ -74,7 +76,7 @@ pub enum JobKind {
 pub struct Job<T> {
     /// What the job does.
     pub kind: JobKind,
-    /// The number of OPRF elements or registers.
+    /// The number of OPRF elements, tokens or registers.
     pub item_count: usize,
     /// Whether no query waits for the job, so that it should yield to those for which one does.
     pub is_bulk: bool,

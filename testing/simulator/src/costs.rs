@@ -107,6 +107,7 @@ fn get_job_cost(kind: JobKind, item_count: usize) -> f64 {
             let check_count = request_count as f64;
             30.0 * IDENTIFIERS_PER_ELEMENT * (item_count - check_count) + 4.0 * check_count
         }
+        JobKind::DecodeCover => 0.6 * IDENTIFIERS_PER_ELEMENT * item_count,
         JobKind::Vote => 4.0 * item_count,
         JobKind::ReadPage => 2_000.0 * item_count,
     }

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::cover::DecodedValues;
-use super::{Collection, Context, OpenQuery};
+use super::{Collection, Context, DecodedValues, OpenQuery};
 use crate::aggregator::node::AggregatorEvent;
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
 use crate::member_set::MemberSet;

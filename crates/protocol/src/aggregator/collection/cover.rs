@@ -3,11 +3,13 @@
 //! Of each kind, one holder supplies the words and a second confirms their hash. A holder could erase
 //! the owner from its own query by altering its words, so its answer has no vote in that query.
 
-use nilhaven_crypto::sharing::Contribution;
+use std::sync::Arc;
+
 use nilhaven_manifest::MemberId;
-use nilhaven_standby::{HolderKind, OwnerCover, VersionId, decode_answers};
+use nilhaven_standby::{HolderKind, OwnerCover, VersionId};
 use smallvec::SmallVec;
 
+use super::decoding::{CoverWords, DecodedValues};
 use super::requests::Requests;
 use crate::aggregator::responders::{Deadline, Responders, Timeliness};
 use crate::consortium::Consortium;
@@ -29,7 +31,7 @@ struct Holder {
     pending: SmallVec<[(u8, Micros); 2]>,
     /// The holder's vote.
     hash: Option<[u8; 32]>,
-    words: Option<Words>,
+    words: Option<Arc<Words>>,
 }
 
 /// The holders of one kind that have the version.
@@ -99,23 +101,6 @@ impl HolderGroup {
     }
 }
 
-/// The owner's masked values, decoded from one table holder's and one key holder's words.
-pub(super) struct DecodedValues {
-    positions: [usize; 2],
-    pub cover: Cover,
-    /// `None` for the few tokens whose words do not decode.
-    pub values: Vec<Option<Contribution>>,
-    /// Whether any of `values` is `None`.
-    pub has_gaps: bool,
-}
-
-impl DecodedValues {
-    /// Returns the value of a token that has decoded.
-    pub fn get_value(&self, slot: usize) -> Contribution {
-        self.values[slot].expect("the query's tokens are decoded")
-    }
-}
-
 pub(super) struct CoverProgress {
     pub owner: MemberId,
     owner_index: usize,
@@ -123,6 +108,7 @@ pub(super) struct CoverProgress {
     /// The table holders, then the key holders.
     groups: [HolderGroup; 2],
     pub decoded: Vec<DecodedValues>,
+    has_started_decoding: bool,
     has_reported_mismatch: bool,
 }
 
@@ -154,6 +140,7 @@ impl CoverProgress {
                 vote_count: 0,
             }),
             decoded: Vec::new(),
+            has_started_decoding: false,
             has_reported_mismatch: false,
         }
     }
@@ -319,7 +306,7 @@ impl CoverProgress {
                         == (kind == HolderKind::Key).then_some(token_count) =>
             {
                 holder.hash = Some(blake3::hash(&words.bytes).into());
-                holder.words = Some(words);
+                holder.words = Some(Arc::new(words));
             }
             StandbyReply::Words(_) | StandbyReply::UnknownVersion => holder.nodes = 0,
         }
@@ -332,42 +319,44 @@ impl CoverProgress {
         holders.filter_map(|holder| holder.hash.map(|_| holder.member_index))
     }
 
-    /// Returns the position in `decoded` of the values for a query of the member `querier_index`, or
-    /// with `None` of any member that has not voted.
-    pub fn select_values(&mut self, querier_index: Option<usize>) -> Option<usize> {
+    /// Returns the words for a query of the member `querier_index`, or with `None` of any member that has not voted.
+    fn select_words(&self, querier_index: Option<usize>) -> Option<CoverWords> {
         let [tables, keys] = &self.groups;
         let positions = [
             tables.select_words(querier_index)?.0,
             keys.select_words(querier_index)?.0,
         ];
-        if let Some(position) = self
-            .decoded
-            .iter()
-            .position(|decoded| decoded.positions == positions)
-        {
-            return Some(position);
-        }
         let key_holder = &keys.holders[positions[1]];
-        let (table_words, key_words) = (
-            tables.holders[positions[0]].words.as_ref()?,
-            key_holder.words.as_ref()?,
-        );
-        let blinds = key_words.negated_blinds.as_ref()?;
-        let blinded_values = decode_answers(&table_words.bytes, &key_words.bytes).into_iter();
-        let values = Vec::from_iter(
-            (blinded_values.zip(&blinds.values)).map(|(value, blind)| Some(value? + *blind)),
-        );
-        self.decoded.push(DecodedValues {
+        let words = [
+            tables.holders[positions[0]].words.clone()?,
+            key_holder.words.clone()?,
+        ];
+        Some(CoverWords {
             positions,
             cover: Cover {
                 owner_index: self.owner_index as u16,
                 key_holder_index: key_holder.member_index as u16,
-                nonce: blinds.nonce,
+                nonce: words[1].negated_blinds.as_ref()?.nonce,
             },
-            has_gaps: values.contains(&None),
-            values,
-        });
-        Some(self.decoded.len() - 1)
+            words,
+        })
+    }
+
+    /// Returns, once, the first words of both kinds. Nearly always all queries use them.
+    pub fn take_first_words(&mut self) -> Option<CoverWords> {
+        let words = self.select_words(None)?;
+        (!std::mem::replace(&mut self.has_started_decoding, true)).then_some(words)
+    }
+
+    /// Returns the position in `decoded` of the values of [`Self::select_words`]. It decodes them if no job has.
+    pub fn select_values(&mut self, querier_index: Option<usize>) -> Option<usize> {
+        let words = self.select_words(querier_index)?;
+        let position =
+            (self.decoded.iter()).position(|decoded| decoded.positions == words.positions);
+        Some(position.unwrap_or_else(|| {
+            self.decoded.push(words.decode_values());
+            self.decoded.len() - 1
+        }))
     }
 
     /// Returns, once, the holders of a kind that disagrees, other than those that outvote the rest.
