@@ -11,9 +11,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
+use nilhaven_manifest::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
 
 use crate::capture::Direction;
 use crate::cookies::COOKIE_INTERVAL;
@@ -23,25 +23,26 @@ use crate::frame_queue::FrameQueue;
 use crate::framing::{FrameDecoder, encode_frame, prepend_cookie};
 use crate::link::{Link, MAX_QUEUED_BYTES};
 use crate::socket::BURST_BYTES;
-use crate::wake_timer::{Tick, WakeTimer};
+use crate::wake_timer::Tick;
 
 /// The size of one socket read, and the plaintext size at which a write stops gathering frames.
-const CHUNK_BYTES: usize = 64 << 10;
+pub(crate) const CHUNK_BYTES: usize = 64 << 10;
 
-/// What all connections of a poller use in turn, so that it stays in the CPU cache.
+/// What all connections of a thread use in turn, so that it stays in the CPU cache.
 pub(crate) struct Workspace {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) timer: WakeTimer,
+    /// When delayed frames are due, until the poller moves these to its timer.
+    pub(crate) wakes: Vec<(Tick, NodeId)>,
     read_buffer: Vec<u8>,
     /// Empty between writes.
     write_buffer: Vec<u8>,
 }
 
 impl Workspace {
-    pub(crate) fn new(shared: Arc<Shared>, timer: WakeTimer) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self {
             shared,
-            timer,
+            wakes: Vec::new(),
             read_buffer: vec![0; CHUNK_BYTES],
             write_buffer: Vec::new(),
         }
@@ -50,8 +51,8 @@ impl Workspace {
 
 pub(crate) struct Connection {
     pub(crate) link: Arc<Link>,
-    /// The last turn of the poller that has attended to the connection.
-    pub(crate) turn_number: u64,
+    /// Whether a link thread has had an error, which the poller may not know yet.
+    pub(crate) has_failed: bool,
     socket: TcpStream,
     tls: rustls::Connection,
     decoder: FrameDecoder,
@@ -63,22 +64,15 @@ pub(crate) struct Connection {
     /// Whether data has arrived since the last cookie was sent.
     has_received: bool,
     next_cookie_at: Instant,
-    end_sender: oneshot::Sender<(ConnectionError, TcpStream)>,
 }
 
 impl Connection {
-    /// `end_sender` gets the arguments of [`Self::return_socket`].
-    pub(crate) fn new(
-        link: Arc<Link>,
-        socket: TcpStream,
-        mut tls: rustls::Connection,
-        end_sender: oneshot::Sender<(ConnectionError, TcpStream)>,
-    ) -> Self {
+    pub(crate) fn new(link: Arc<Link>, socket: TcpStream, mut tls: rustls::Connection) -> Self {
         // More is encrypted only when rustls's buffer is empty, which bounds it.
         tls.set_buffer_limit(None);
         Self {
             link,
-            turn_number: 0,
+            has_failed: false,
             socket,
             tls,
             decoder: FrameDecoder::default(),
@@ -87,7 +81,6 @@ impl Connection {
             has_read_eof: false,
             has_received: true,
             next_cookie_at: Instant::now(),
-            end_sender,
         }
     }
 
@@ -101,10 +94,6 @@ impl Connection {
         self.decrypt_records(&workspace.shared, handle_event)
     }
 
-    pub(crate) fn return_socket(self, reason: ConnectionError) {
-        drop(self.end_sender.send((reason, self.socket)));
-    }
-
     /// Delivers and writes what is due. The socket is read only if it `may_be_readable`.
     pub(crate) fn make_progress(
         &mut self,
@@ -112,9 +101,6 @@ impl Connection {
         may_be_readable: bool,
         handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
     ) -> Result<(), ConnectionError> {
-        if let Some(reason) = self.link.take_close_reason() {
-            return Err(reason);
-        }
         let faults = workspace.shared.faults.as_ref();
         if !faults.is_some_and(|faults| faults.is_inbound_partitioned(self.link.peer)) {
             self.read_frames(workspace, may_be_readable, handle_event)?;
@@ -215,7 +201,7 @@ impl Connection {
             Some(tick) if tick == *scheduled_tick => {}
             Some(tick) => {
                 *scheduled_tick = tick;
-                workspace.timer.schedule_wake(tick, self.link.peer);
+                workspace.wakes.push((tick, self.link.peer));
             }
         }
     }
@@ -255,7 +241,10 @@ impl Connection {
         result.map_err(|reason| self.link.close(reason)).is_ok()
     }
 
-    fn write_queued_frames(&mut self, workspace: &mut Workspace) -> Result<(), ConnectionError> {
+    pub(crate) fn write_queued_frames(
+        &mut self,
+        workspace: &mut Workspace,
+    ) -> Result<(), ConnectionError> {
         let shared = &*workspace.shared;
         if self.is_outbound_partitioned(shared) || !self.flush_records(shared)? {
             return Ok(());

@@ -353,13 +353,12 @@ async fn run_session(shared: &Shared, session: Session) {
     connections.increment(1);
     tracing::debug!(%peer, "connected");
     let (end_sender, end) = oneshot::channel();
-    let connection = Connection::new(link.clone(), socket, tls, end_sender);
-    shared.wake_list.add_connection(connection);
-    // The poller returns the socket after the `Disconnected` event, unless it is dropped itself.
-    let (reason, _socket) = match end.await {
-        Ok((reason, socket)) => (reason, Some(socket)),
-        Err(_) => (ConnectionError::ClosedLocally, None),
-    };
+    // This reference keeps the socket open until the function returns.
+    let connection = Arc::new(Mutex::new(Connection::new(link.clone(), socket, tls)));
+    shared
+        .wake_list
+        .add_connection(Arc::clone(&connection), end_sender);
+    let reason = end.await.unwrap_or(ConnectionError::ClosedLocally);
     if reason.is_rejection() {
         tracing::warn!(%peer, %reason, "disconnected");
     } else {

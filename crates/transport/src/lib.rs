@@ -17,6 +17,7 @@ mod frame_queue;
 pub mod framing;
 mod link;
 mod link_faults;
+mod link_threads;
 mod node_key;
 mod poller;
 pub mod signatures;

@@ -111,6 +111,12 @@ impl Link {
         outbound.get_due_tick()
     }
 
+    /// Returns when the first queued frame is due, with the size of the queue.
+    pub(crate) fn peek_queue(&self) -> Option<(Tick, usize)> {
+        let outbound = &self.state.lock().outbound;
+        Some((outbound.get_due_tick()?, outbound.get_size_bytes()))
+    }
+
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.state.lock().outbound.get_size_bytes()
     }

@@ -1,7 +1,7 @@
-//! Transfers the frames of all of an endpoint's connections on one task.
+//! Transfers the frames of all of an endpoint's connections.
 //!
 //! Connections have no tasks of their own. The waker of each adds its peer to a list, and wakes the
-//! task that owns the [`Poller`].
+//! task that owns the [`Poller`]. That task may pass the excess of a large turn to [link threads](crate::link_threads).
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -12,12 +12,22 @@ use std::time::Instant;
 use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
 
-use crate::connection::{Connection, Workspace};
+use crate::connection::{CHUNK_BYTES, Connection, Workspace};
 use crate::endpoint::{Event, Handler, Shared};
 use crate::error::ConnectionError;
+use crate::link::Link;
+use crate::link_threads::{LinkThreads, Task};
 use crate::wake_timer::WakeTimer;
+
+/// The work of a turn is counted in socket operations of about 8 µs. This many bytes take as long as one.
+const BYTES_PER_OPERATION: usize = 16 << 10;
+/// The operations that a turn always does itself. Frames that another thread reads wait for the next turn.
+const INLINE_OPERATION_COUNT: usize = 16;
+/// Waking a thread costs about four operations, so each one gets at least this many.
+const OPERATIONS_PER_THREAD: usize = 24;
 
 /// What other tasks and threads have asked of a poller.
 #[derive(Default)]
@@ -27,7 +37,7 @@ pub(crate) struct WakeList(Mutex<Wakes>);
 struct Wakes {
     /// The peers whose connection may make progress, with repetitions.
     peers: Vec<NodeId>,
-    new_connections: Vec<Connection>,
+    new_connections: Vec<PolledConnection>,
     task_waker: Option<Waker>,
     /// Whether the task has seen `peers` empty, and has not been woken since.
     is_task_waiting: bool,
@@ -66,12 +76,24 @@ impl WakeList {
         }
     }
 
-    /// Passes `connection` to the poller. Its predecessor must have ended.
-    pub(crate) fn add_connection(&self, connection: Connection) {
-        let peer = connection.link.peer;
+    /// Passes `connection` to the poller. Its predecessor must have ended. `end_sender` gets the cause of its end,
+    /// after the `Disconnected` event.
+    pub(crate) fn add_connection(
+        &self,
+        connection: Arc<Mutex<Connection>>,
+        end_sender: oneshot::Sender<ConnectionError>,
+    ) {
+        let link = Arc::clone(&connection.lock().link);
+        let peer = link.peer;
         let mut wakes = self.0.lock();
         if !wakes.is_poller_dropped {
-            wakes.new_connections.push(connection);
+            wakes.new_connections.push(PolledConnection {
+                connection,
+                link,
+                end_sender,
+                turn_number: 0,
+                task_count: 0,
+            });
         }
         drop(wakes);
         self.wake_peer(peer);
@@ -89,12 +111,34 @@ impl WakeList {
     }
 }
 
+struct PolledConnection {
+    connection: Arc<Mutex<Connection>>,
+    link: Arc<Link>,
+    end_sender: oneshot::Sender<ConnectionError>,
+    /// The last turn that has attended to the connection.
+    turn_number: u64,
+    /// The tasks whose completions the poller has not taken. Until it has, its own reads would overtake theirs.
+    task_count: usize,
+}
+
+/// A connection that a turn attends to.
+#[derive(Clone, Copy)]
+struct DuePeer {
+    peer: NodeId,
+    may_be_readable: bool,
+}
+
 /// Reads and writes the connections of one endpoint. Dropping it closes them.
 pub struct Poller {
-    connections: HashMap<NodeId, Box<Connection>>,
+    connections: HashMap<NodeId, PolledConnection>,
     workspace: Workspace,
+    timer: WakeTimer,
+    threads: LinkThreads,
+    thread_limit: usize,
     /// Empty between calls.
     peers: Vec<NodeId>,
+    /// Between calls, the peers with frames for [`Self::flush_frames`].
+    due_peers: Vec<DuePeer>,
     /// Counts the calls of [`Self::transfer_frames`].
     turn_number: u64,
 }
@@ -103,24 +147,36 @@ impl Poller {
     pub(crate) fn new(shared: Arc<Shared>, timer: WakeTimer) -> Self {
         Self {
             connections: HashMap::default(),
-            workspace: Workspace::new(shared, timer),
+            workspace: Workspace::new(shared),
+            timer,
+            threads: LinkThreads::default(),
+            thread_limit: 0,
             peers: Vec::new(),
+            due_peers: Vec::new(),
             turn_number: 0,
         }
+    }
+
+    /// Lets up to `thread_limit` other threads read and write when many connections are due at once. The default is 0.
+    /// The caller never waits for them, and must call [`Self::flush_frames`] after it has sent frames.
+    pub fn set_thread_limit(&mut self, thread_limit: usize) {
+        self.thread_limit = thread_limit;
     }
 
     /// Is ready if [`Self::transfer_frames`] has work. The task must call this after its last use of the
     /// poller, before it waits.
     pub fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.timer.schedule_wakes(self.workspace.wakes.drain(..));
         match self.workspace.shared.wake_list.poll_woken(context) {
-            Poll::Pending => self.workspace.timer.poll_due(context),
+            Poll::Pending => self.timer.poll_due(context),
             ready => ready,
         }
     }
 
     /// Reads the readable connections and writes the queued frames that are due, without blocking.
-    /// `handle_event` runs with no transport lock held, so it may call the endpoint.
+    /// `handle_event` may call the endpoint.
     pub fn transfer_frames(&mut self, mut handle_event: impl FnMut(Event<Cow<'_, [u8]>>)) {
+        self.flush_frames();
         let mut peers = std::mem::take(&mut self.peers);
         let new_connections = {
             let mut wakes = self.workspace.shared.wake_list.0.lock();
@@ -128,62 +184,200 @@ impl Poller {
             std::mem::take(&mut wakes.new_connections)
         };
         self.turn_number += 1;
+        self.deliver_completions(&mut peers, &mut handle_event);
         let woken_count = peers.len();
-        self.workspace.timer.take_due_peers(&mut peers);
+        self.timer.schedule_wakes(self.workspace.wakes.drain(..));
+        self.timer.take_due_peers(&mut peers);
         run_unconstrained(|| {
-            for mut connection in new_connections {
-                let peer = connection.link.peer;
-                handle_event(Event::Connected(peer));
-                if let Err(reason) = connection.start(&mut self.workspace, &mut handle_event) {
-                    connection.link.close(reason);
-                }
-                self.connections.insert(peer, Box::new(connection));
-                self.workspace.shared.wake_list.wake_peer(peer);
+            for connection in new_connections {
+                self.start_connection(connection, &mut handle_event);
             }
             for (index, peer) in peers.drain(..).enumerate() {
-                let Some(connection) = self.connections.get_mut(&peer) else {
-                    continue;
-                };
                 // A connection with a backlog wakes itself, so each repetition would recur in every later turn.
-                if std::mem::replace(&mut connection.turn_number, self.turn_number)
-                    == self.turn_number
+                if let Some(polled) = self.connections.get_mut(&peer)
+                    && std::mem::replace(&mut polled.turn_number, self.turn_number)
+                        != self.turn_number
                 {
-                    continue;
-                }
-                let may_be_readable = index < woken_count;
-                let result = connection.make_progress(
-                    &mut self.workspace,
-                    may_be_readable,
-                    &mut handle_event,
-                );
-                if let Err(reason) = result {
-                    self.end_connection(peer, reason, &mut handle_event);
+                    self.due_peers.push(DuePeer {
+                        peer,
+                        may_be_readable: index < woken_count,
+                    });
                 }
             }
+            self.start_excess_tasks();
+            let mut due_peers = std::mem::take(&mut self.due_peers);
+            for due in due_peers.drain(..) {
+                self.run_connection(due, &mut handle_event);
+            }
+            self.due_peers = due_peers;
         });
         self.peers = peers;
     }
 
-    fn end_connection(
+    /// Delivers the frames that link threads have read, and adds the peers of closed connections to `peers`.
+    fn deliver_completions(
         &mut self,
-        peer: NodeId,
-        reason: ConnectionError,
+        peers: &mut Vec<NodeId>,
         handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
     ) {
-        let connection = self.connections.remove(&peer);
-        let connection = connection.expect("the connection has just run");
-        connection.link.close(ConnectionError::ClosedLocally);
-        handle_event(Event::Disconnected(peer));
-        connection.return_socket(reason);
+        for completion in self.threads.take_completions() {
+            let polled = self.connections.get_mut(&completion.peer);
+            let polled = polled.expect("a connection ends after its last task");
+            polled.task_count -= 1;
+            // The handler may disconnect the peer.
+            for frame in (completion.frames.into_iter()).take_while(|_| polled.link.is_open()) {
+                handle_event(Event::Frame(completion.peer, Cow::Owned(frame)));
+            }
+            self.timer.schedule_wakes(completion.wakes);
+            if let Some(reason) = completion.error {
+                polled.link.close(reason);
+            }
+            peers.extend((!polled.link.is_open()).then_some(completion.peer));
+        }
     }
 
-    /// Like [`Endpoint::send_with_deadline`](crate::Endpoint::send_with_deadline), but it writes `frame`
-    /// at once, unless the link is congested or delays it.
+    /// Moves from `due_peers` to link threads what exceeds this thread's share, and the connections that are there already.
+    fn start_excess_tasks(&mut self) {
+        if self.thread_limit == 0 {
+            return;
+        }
+        let shared = &self.workspace.shared;
+        let operation_counts = Vec::from_iter(self.due_peers.iter().map(|due| {
+            let queue =
+                (self.connections.get(&due.peer)).and_then(|polled| polled.link.peek_queue());
+            let write_count = (queue.filter(|&(tick, _)| shared.clock.is_due(tick)))
+                .map_or(0, |(_, byte_count)| {
+                    1 + byte_count.min(CHUNK_BYTES) / BYTES_PER_OPERATION
+                });
+            usize::from(due.may_be_readable) + write_count
+        }));
+        let total_count: usize = operation_counts.iter().sum();
+        let thread_count =
+            total_count.saturating_sub(INLINE_OPERATION_COUNT) / OPERATIONS_PER_THREAD;
+        let (mut operation_counts, mut inline_count) = (operation_counts.into_iter(), 0);
+        let mut tasks = Vec::new();
+        self.due_peers.retain(|due| {
+            let operation_count = operation_counts.next().unwrap_or(0);
+            let Some(polled) = self.connections.get_mut(&due.peer) else {
+                return false;
+            };
+            if !polled.link.is_open() {
+                return polled.task_count == 0;
+            }
+            let is_excess =
+                thread_count > 0 && operation_count > 0 && inline_count >= INLINE_OPERATION_COUNT;
+            if polled.task_count == 0 && !is_excess {
+                inline_count += operation_count;
+                return true;
+            }
+            polled.task_count += 1;
+            tasks.push(Task {
+                connection: Arc::clone(&polled.connection),
+                may_be_readable: due.may_be_readable,
+            });
+            false
+        });
+        if !tasks.is_empty() {
+            (self.threads).start_tasks(shared, tasks, thread_count.clamp(1, self.thread_limit));
+        }
+    }
+
+    fn start_connection(
+        &mut self,
+        polled: PolledConnection,
+        handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
+    ) {
+        let peer = polled.link.peer;
+        handle_event(Event::Connected(peer));
+        if let Err(reason) = polled
+            .connection
+            .lock()
+            .start(&mut self.workspace, handle_event)
+        {
+            polled.link.close(reason);
+        }
+        self.connections.insert(peer, polled);
+        self.workspace.shared.wake_list.wake_peer(peer);
+    }
+
+    /// Transfers the frames of one connection on this thread, or ends the connection.
+    fn run_connection(
+        &mut self,
+        due: DuePeer,
+        handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
+    ) {
+        let Some(polled) = self.connections.get(&due.peer) else {
+            return;
+        };
+        let mut connection = polled.connection.lock();
+        let result = match polled.link.take_close_reason() {
+            Some(reason) => Err(reason),
+            None => {
+                connection.make_progress(&mut self.workspace, due.may_be_readable, handle_event)
+            }
+        };
+        if let Err(reason) = result {
+            polled.link.close(ConnectionError::ClosedLocally);
+            handle_event(Event::Disconnected(due.peer));
+            drop(connection);
+            let polled = self.connections.remove(&due.peer);
+            drop(
+                polled
+                    .expect("the connection has just run")
+                    .end_sender
+                    .send(reason),
+            );
+        }
+    }
+
+    /// Like [`Endpoint::send_with_deadline`](crate::Endpoint::send_with_deadline), but it writes `frame` at once,
+    /// or with a thread limit in [`Self::flush_frames`], unless the link is congested or delays it.
     pub fn send_frame(&mut self, peer: NodeId, frame: Vec<u8>, deadline: Option<Instant>) -> bool {
-        let Some(connection) = self.connections.get_mut(&peer) else {
+        let Some(PolledConnection {
+            connection, link, ..
+        }) = self.connections.get(&peer)
+        else {
             return false;
         };
-        run_unconstrained(|| connection.send_frame(&mut self.workspace, frame, deadline))
+        if self.thread_limit == 0 {
+            return run_unconstrained(|| {
+                connection
+                    .lock()
+                    .send_frame(&mut self.workspace, frame, deadline)
+            });
+        }
+        let shared = &self.workspace.shared;
+        let result = (shared.prepare_frame(link, &frame))
+            .and_then(|delay| shared.queue_frame(link, frame.into(), delay, deadline));
+        if result == Some(true)
+            && let Some((tick, _)) = link.peek_queue()
+        {
+            if tick == 0 {
+                self.due_peers.push(DuePeer {
+                    peer,
+                    may_be_readable: false,
+                });
+            } else {
+                self.workspace.wakes.push((tick, peer));
+            }
+        }
+        result.is_some()
+    }
+
+    /// Writes the frames that [`Self::send_frame`] has held back, or passes them to link threads.
+    pub fn flush_frames(&mut self) {
+        self.start_excess_tasks();
+        run_unconstrained(|| {
+            for due in self.due_peers.drain(..) {
+                if let Some(PolledConnection {
+                    connection, link, ..
+                }) = self.connections.get(&due.peer)
+                    && let Err(reason) = connection.lock().write_queued_frames(&mut self.workspace)
+                {
+                    link.close(reason);
+                }
+            }
+        });
     }
 
     /// Passes all events to `handler`, until the endpoint has shut down and its connections have ended.

@@ -74,9 +74,9 @@ impl WakeTimer {
         })
     }
 
-    /// Makes [`Self::take_due_peers`] return `peer` from `tick`.
-    pub(crate) fn schedule_wake(&mut self, tick: Tick, peer: NodeId) {
-        self.wakes.push(Reverse((tick, peer)));
+    /// Makes [`Self::take_due_peers`] return each peer of `wakes` from its tick.
+    pub(crate) fn schedule_wakes(&mut self, wakes: impl IntoIterator<Item = (Tick, NodeId)>) {
+        self.wakes.extend(wakes.into_iter().map(Reverse));
     }
 
     /// Moves the peers whose wake is due to `peers`.

@@ -29,6 +29,8 @@ use crate::query_metrics::{AggregatorMetrics, export_coordinator_load, record_dr
 use crate::standby::AggregatorStandby;
 use crate::{Manifests, Network, claim_data_directory};
 
+/// They write a batch to 1,000 members in 1 ms. At least half of the cores are left for steps and jobs.
+const MAX_LINK_THREADS: usize = 8;
 const MISMATCHES_METRIC: &str = "nilhaven_standby_mismatches_total";
 /// The least time between two log lines on holders that disagree.
 const MISMATCH_LOG_INTERVAL: Micros = 10 * SECOND;
@@ -148,7 +150,9 @@ impl Node {
         metrics::counter!(DISK_ERRORS_METRIC).increment(0);
         metrics::counter!(MISMATCHES_METRIC).increment(0);
 
-        let poller = (node.driver.network).start(identity.tls, Some(config.listen))?;
+        let mut poller = (node.driver.network).start(identity.tls, Some(config.listen))?;
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        poller.set_thread_limit((core_count / 2).min(MAX_LINK_THREADS));
         node.standby.attach_to(node.driver.network.get_endpoint());
         let (follower, mut roster) = (Arc::clone(&node), manifest.roster);
         node.manifests.follow_versions(move |versions| {

@@ -3,6 +3,7 @@
 mod delivery;
 mod faults;
 mod formats;
+mod link_threads;
 mod polling;
 mod rejection;
 mod shared_listener;
