@@ -85,6 +85,8 @@ pub struct Heartbeat {
     pub usable_epoch: u32,
     /// How many members the sender reaches.
     pub reach: Reach,
+    /// The members that have just stopped answering the sender's batches.
+    pub stalled_members: Vec<MemberId>,
     /// How long hops 3 to 6 take through the sender, with its queues. `None` if it should have no slots.
     pub decision_time: Option<u32>,
     /// See [`super::Status::schedule`].

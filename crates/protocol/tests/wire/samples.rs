@@ -351,6 +351,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
 
 fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
     let heartbeat = Heartbeat {
+        stalled_members: vec![MemberId(3), MemberId(300)],
         decision_time: Some(60_000),
         schedule: None,
         now: NOW,
