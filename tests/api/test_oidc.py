@@ -24,6 +24,8 @@ roles = {{ fraud-analysts = ["query", "report"], payment-systems = ["query"] }}
 """
 READ_TOKEN_SCRIPT = "sessionStorage.getItem('nilhaven.token')"
 
+expect.set_options(timeout=30_000)
+
 
 @dataclass
 class Provider:

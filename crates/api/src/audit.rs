@@ -57,6 +57,7 @@ define_actions! {
     OpenDispute = "open_dispute";
     DecideDispute = "decide_dispute";
     IssueBackupKey = "issue_backup_key";
+    Approve = "approve";
     PruneAudit = "prune_audit";
 }
 

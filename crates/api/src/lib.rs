@@ -4,6 +4,7 @@
 //! ignored option. Response types accept them, so that old clients can read newer servers.
 
 mod admin;
+mod approval;
 mod audit;
 mod backup_key;
 mod coverage;
@@ -30,6 +31,7 @@ pub use admin::{
     ApprovalReceipt, Attestation, Cover, DecisionRecord, Injection, ManifestApproval,
     ManifestReceipt,
 };
+pub use approval::{Approval, ApprovalAction, ApprovalList, ApprovalRequest};
 pub use audit::{
     AuditAction, AuditChainError, AuditEntry, AuditEvent, AuditHash, AuditPage, AuditPosition,
     AuditPruning, AuditPruningReceipt, AuditQuery, REASON_HEADER,

@@ -53,3 +53,5 @@ pub const MAX_REASON_CHARACTERS: usize = 200;
 pub const MAX_RECENT_REPORTS: u64 = 10_000;
 /// Most queries in one page of `GET /v1/flagged-queries`, and the default page size.
 pub const MAX_PAGE_FLAGGED_QUERIES: usize = 200;
+/// Most approvals of a member that have not expired.
+pub const MAX_APPROVALS: usize = 1000;

@@ -43,6 +43,7 @@ define_problem_codes! {
     Unauthorized = "unauthorized", 401, "The bearer token is missing or wrong";
     Forbidden = "forbidden", 403, "The bearer token lacks the route's scope";
     BackgroundDisabled = "background_disabled", 403, "The member has not opted in to background queries";
+    ApprovalRequired = "approval_required", 403, "The request needs the approval of a second caller";
     NotFound = "not_found", 404, "The resource was not found";
     ReportNotFound = "report_not_found", 404, "No report has this ID";
     ReportRetracted = "report_retracted", 404, "The report was retracted";

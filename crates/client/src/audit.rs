@@ -1,6 +1,9 @@
-//! The calls for the audit log.
+//! The calls for the audit log and for approvals.
 
-use nilhaven_api::{AuditPage, AuditPosition, AuditPruning, AuditPruningReceipt, AuditQuery};
+use nilhaven_api::{
+    Approval, ApprovalList, ApprovalRequest, AuditPage, AuditPosition, AuditPruning,
+    AuditPruningReceipt, AuditQuery,
+};
 use reqwest::Method;
 
 use crate::request::Request;
@@ -22,6 +25,18 @@ impl Client {
                 .filter_map(|(name, value)| Some((name, value?))),
         );
         self.execute(request).await
+    }
+
+    /// Grants another caller an approval, or withdraws it with a past `expires_at`.
+    pub async fn set_approval(&self, grant: &ApprovalRequest) -> Result<Approval, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/approvals").with_json(grant))
+            .await
+    }
+
+    /// Returns the approvals that have not expired.
+    pub async fn list_approvals(&self) -> Result<ApprovalList, ClientError> {
+        self.execute(Request::new(Method::GET, "v1/approvals"))
+            .await
     }
 
     /// Deletes the entries of the audit log up to `through`.

@@ -69,6 +69,10 @@ pub struct HttpSection {
     pub recovery_token: Option<ApiToken>,
     /// The least time for which a connection without a new request stays open. The default is 120.
     pub idle_timeout_s: Option<u32>,
+    /// Whether a member's exports, purges, new `admin` tokens and accepted losses need a second caller's approval.
+    /// It keeps one stolen or misused token from doing those. It is off by default, because a new member
+    /// has one token; turn it on once two people have their own (journal/approvals.md).
+    pub require_approval: Option<bool>,
     /// The server's certificate. It is required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
     /// A provider whose access tokens are accepted beside the API tokens.

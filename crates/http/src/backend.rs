@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, AuditEvent, AuditPage, AuditPosition, AuditQuery, BackupKey, CONFIG_TOKEN_NAME,
-    Caller, Credential, DecisionRecord, FieldError, IdentifierResult, Injection, ManifestReceipt,
-    NodeStatus, NormalizedIdentifier, QueryExplanation, RefusalCause, ReportOutcome, ReportState,
-    StagedPosition, TimeRange, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName,
-    TokenRestoreReceipt, TokenSecret, ValidReport,
+    Allowance, Approval, AuditEvent, AuditPage, AuditPosition, AuditQuery, BackupKey,
+    CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, FieldError, IdentifierResult, Injection,
+    ManifestReceipt, NodeStatus, NormalizedIdentifier, QueryExplanation, RefusalCause,
+    ReportOutcome, ReportState, StagedPosition, TimeRange, TokenBackup, TokenError, TokenFreshness,
+    TokenInfo, TokenName, TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use uuid::Uuid;
@@ -348,6 +348,19 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
         _through: AuditPosition,
     ) -> impl Future<Output = Result<Option<AuditPosition>, ReportError>> + Send {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Durably stores `approval`. Returns `false` if the member has too many.
+    fn set_approval(
+        &self,
+        _approval: Approval,
+    ) -> impl Future<Output = Result<bool, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Returns the member's approvals, some of which may have expired.
+    fn list_approvals(&self) -> impl Future<Output = Result<Vec<Approval>, Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
     }
 
     /// Durably creates the token with which `secret` identifies `holder`, until `expires_at_ms`.

@@ -35,6 +35,8 @@ pub struct ServerOptions {
     pub oidc: Option<Arc<OidcVerifier>>,
     /// If set, a token is accepted only on a connection with a client certificate.
     pub client_verifier: Option<Arc<ClientVerifier>>,
+    /// Whether exports, purges and other sensitive requests need the approval of a second caller.
+    pub requires_approval: bool,
     /// A further connection evicts the oldest one that has not sent a valid token, or else is
     /// closed. HTTP/1.1 needs one connection per query in progress, so the
     /// default of 8,192 allows 40,000 queries/s of 200 ms each.
@@ -55,6 +57,7 @@ impl ServerOptions {
         Self {
             api_token: api_token.into(),
             recovery_token: None,
+            requires_approval: false,
             client_verifier: None,
             oidc: None,
             max_connections: 8192,

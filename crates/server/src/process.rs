@@ -98,6 +98,7 @@ pub async fn bind_http(
             ClientVerifier::new(trust).context("http.tls.client_ca or client_crl is unusable")?;
         options.client_verifier = Some(verifier.into());
     }
+    options.requires_approval = http.require_approval.unwrap_or_default();
     options.oidc = http.oidc.clone().map(OidcVerifier::start).transpose()?;
     if let Some(timeout_s) = http.idle_timeout_s {
         options.idle_timeout = Duration::from_secs(timeout_s.into());

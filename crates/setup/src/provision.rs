@@ -121,6 +121,7 @@ impl Organization {
             api_token: self.read_api_token()?,
             recovery_token: None,
             oidc: None,
+            require_approval: None,
             idle_timeout_s: None,
             tls: options.http_tls.clone(),
         };

@@ -1,10 +1,11 @@
-//! The store's operations on the audit log.
+//! The store's operations on the audit log and on approvals.
 
-use nilhaven_api::{AuditEvent, AuditPage, AuditPosition, AuditQuery};
+use nilhaven_api::{Approval, AuditEvent, AuditPage, AuditPosition, AuditQuery};
 
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::HistoryRequirement;
+use crate::storage::approvals::APPROVALS_KEY;
 use crate::storage::audit::{AuditRecord, ReportTag};
 use crate::store::Store;
 use crate::writer::commit_ungated_operation;
@@ -41,7 +42,8 @@ impl Store {
             report_count: event.report_count,
             report_tags: Vec::from_iter(event.report_ids.iter().map(|id| key.compute_tag(id))),
         };
-        let commit = self.commit_audit_operation(Operation::Audit(record), HistoryRequirement::Any);
+        let commit =
+            self.commit_applied_operation(Operation::Audit(record), HistoryRequirement::Any);
         commit.await.map(drop)
     }
 
@@ -64,7 +66,7 @@ impl Store {
     ) -> Result<Option<AuditPosition>, StoreError> {
         let operation = Operation::PruneAudit(through);
         if !self
-            .commit_audit_operation(operation, HistoryRequirement::Current)
+            .commit_applied_operation(operation, HistoryRequirement::Current)
             .await?
         {
             return Ok(None);
@@ -77,7 +79,20 @@ impl Store {
             .await
     }
 
-    async fn commit_audit_operation(
+    /// Stores `approval` with the durability of a save, also in a store that is behind, whose restore
+    /// needs approvals. Returns `false` if the member has too many.
+    pub async fn set_approval(&self, approval: Approval) -> Result<bool, StoreError> {
+        self.commit_applied_operation(Operation::SetApproval(approval), HistoryRequirement::Any)
+            .await
+    }
+
+    /// Returns the approvals, some of which may have expired. It reflects every one acknowledged before the call.
+    pub async fn list_approvals(&self) -> Result<Vec<Approval>, StoreError> {
+        self.read_records(|state| Ok(state.read_value(APPROVALS_KEY)?.unwrap_or_default()))
+            .await
+    }
+
+    async fn commit_applied_operation(
         &self,
         operation: Operation,
         requirement: HistoryRequirement,

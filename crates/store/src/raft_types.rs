@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nilhaven_api::{AuditPosition, LevelChange, ScopeSet, TokenError};
+use nilhaven_api::{Approval, AuditPosition, LevelChange, ScopeSet, TokenError};
 use nilhaven_scoring::ScorerSettings;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
@@ -184,6 +184,7 @@ pub(crate) enum Operation {
     Dispute(Box<DisputeChange>),
     Audit(AuditRecord),
     PruneAudit(AuditPosition),
+    SetApproval(Approval),
 }
 
 impl Operation {

@@ -64,6 +64,7 @@ pub(crate) fn write_node_config(
         api_token,
         recovery_token: None,
         oidc: None,
+        require_approval: None,
         idle_timeout_s: None,
         tls: (!local_cluster).then(|| TlsFiles {
             certificate: HTTP_IDENTITY_PATH.into(),

@@ -99,9 +99,21 @@ fn convert_claims(claims: &Value, settings: &OidcSection) -> Result<Grant, Token
     })
 }
 
+fn is_safe(character: char) -> bool {
+    character.is_alphanumeric() || "@.-_|+:/=".contains(character)
+}
+
+/// Returns whether `name` has the form of a result of [`format_caller_name`].
+pub(crate) fn is_user_name(name: &str) -> bool {
+    name.starts_with(NAME_PREFIX)
+        && TokenName::from(name).is_ok()
+        && name
+            .chars()
+            .all(|character| is_safe(character) || character == '~')
+}
+
 /// A name that is too long or unsafe in a log line keeps its start, and gets `~` and a hash.
 fn format_caller_name(name: &str) -> TokenName {
-    let is_safe = |character: char| character.is_alphanumeric() || "@.-_|+:/=".contains(character);
     let full_name = format!("{NAME_PREFIX}{name}");
     if let Ok(full_name) = TokenName::from(&full_name)
         && name.chars().all(is_safe)

@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::claims::is_user_name;
 use self::claims::{Grant, TokenFault, verify_token};
 pub use self::provider::OidcError;
 use self::provider::{Snapshot, build_http_client, fetch_snapshot};

@@ -48,6 +48,7 @@ pub(super) fn build_paths() -> Value {
         "pruneAuditLog",
         "Delete the oldest entries of the audit log",
     )
+    .with_approval()
     .with_scope(Scope::Admin)
     .with_body("AuditPruning")
     .with_json(

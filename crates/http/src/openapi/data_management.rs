@@ -38,6 +38,7 @@ pub(super) fn build_paths() -> Value {
         "NormalizationResponse",
     );
     let purge = Operation::new("purgeReports", "Retract one page of expired reports")
+        .with_approval()
         .with_scope(Scope::Admin)
         .with_body("PurgeRequest")
         .with_json(200, "Retracted on three nodes.", "PurgeResponse")
@@ -70,6 +71,7 @@ pub(super) fn build_paths() -> Value {
         "acceptLoss",
         "Start a new history from the contents of a store that is behind",
     )
+    .with_approval()
     .with_scope(Scope::Admin)
     .with_body("LossAcceptanceRequest")
     .with_json(
@@ -96,6 +98,7 @@ pub(super) fn build_paths() -> Value {
     .with_json(200, "The approval is stored.", "ApprovalReceipt")
     .with_problems(&[NotSaved]);
     let create_token = Operation::new("createToken", "Create a named API token")
+        .with_approval()
         .with_scope(Scope::Admin)
         .with_body("TokenRequest")
         .with_json(
@@ -125,6 +128,7 @@ pub(super) fn build_paths() -> Value {
         "restoreTokens",
         "Add the tokens and revocations of a backup",
     )
+    .with_approval()
     .with_scope(Scope::Admin)
     .with_body("TokenBackup")
     .with_json(

@@ -1,6 +1,7 @@
 //! The OpenAPI 3.1 document, built from the same limits and codes that the server enforces.
 
 mod amendments;
+mod approvals;
 mod audit;
 mod backup_keys;
 mod data_management;

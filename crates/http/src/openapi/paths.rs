@@ -41,6 +41,10 @@ impl Operation {
             .with_problems(&[Forbidden])
     }
 
+    pub(super) fn with_approval(self) -> Self {
+        self.with_problems(&[ApprovalRequired])
+    }
+
     pub(super) fn with_field(mut self, name: &str, value: Value) -> Self {
         self.value[name] = value;
         self
@@ -120,6 +124,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
             build_report_paths(),
             super::amendments::build_paths(),
             super::backup_keys::build_paths(),
+            super::approvals::build_paths(),
             super::audit::build_paths(),
             super::data_management::build_paths(),
             super::diagnosis::build_paths(),
@@ -216,6 +221,7 @@ fn build_report_paths() -> Value {
         ),
     ]);
     let export = Operation::new("exportReports", "List the member's reports in ID order")
+        .with_approval()
         .with_scope(Scope::Admin)
         .with_field("parameters", parameters)
         .with_json(200, "One page.", "ReportPage")

@@ -6,8 +6,8 @@
 use hyper::Uri;
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_PAGE_AUDIT_ENTRIES};
 use nilhaven_api::{
-    AuditAction, AuditEvent, AuditPruning, AuditPruningReceipt, AuditQuery, FieldError,
-    ProblemCode, validate_report_id,
+    ApprovalAction, AuditAction, AuditEvent, AuditPruning, AuditPruningReceipt, AuditQuery,
+    FieldError, ProblemCode, validate_report_id,
 };
 
 use super::authorization::{GuardedBody, Requester};
@@ -99,6 +99,9 @@ pub(super) async fn prune_entries(
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let AuditPruning { through } = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    caller
+        .check_approval(backend, ApprovalAction::PruneAudit, None)
+        .await?;
     let entry = caller.audit(AuditAction::PruneAudit).with_detail(through);
     entry.record(backend).await?;
     let pruned = backend.prune_audit_log(through).await?.ok_or_else(|| {

@@ -61,16 +61,8 @@ pub(super) struct Requester {
     pub scopes: ScopeSet,
     /// Why the request is made, for the audit log.
     pub reason: Option<String>,
-}
-
-impl Requester {
-    fn new(Caller { name, scopes }: Caller, reason: Option<String>) -> Self {
-        Self {
-            name,
-            scopes,
-            reason,
-        }
-    }
+    /// Whether sensitive requests need the approval of a second caller.
+    pub needs_approval: bool,
 }
 
 /// What a request authenticates with.
@@ -109,6 +101,7 @@ pub(super) struct Authorizer<B> {
     backend: Arc<B>,
     api_token: String,
     recovery_token: Option<String>,
+    pub requires_approval: bool,
     client_verifier: Option<Arc<ClientVerifier>>,
     pub oidc: Option<Arc<OidcVerifier>>,
 }
@@ -124,6 +117,7 @@ impl<B: NodeBackend> Authorizer<B> {
             backend,
             api_token: options.api_token.clone(),
             recovery_token: options.recovery_token.clone(),
+            requires_approval: options.requires_approval,
             client_verifier: options.client_verifier.clone(),
             oidc: options.oidc.clone(),
         }
@@ -138,7 +132,7 @@ impl<B: NodeBackend> Authorizer<B> {
         let credentials = Credentials::from_request(request)?;
         let caller = self.check_access(&credentials, access).await?;
         request.body().connection.mark_authenticated();
-        Ok(Requester::new(caller, parse_reason(request.headers())?))
+        self.create_requester(caller, request.headers())
     }
 
     /// Like [`Self::authorize`], but rejects a body that has a field.
@@ -184,7 +178,21 @@ impl<B: NodeBackend> Authorizer<B> {
             body,
             access,
         };
-        Ok((Requester::new(caller, parse_reason(&reason_headers)?), body))
+        Ok((self.create_requester(caller, &reason_headers)?, body))
+    }
+
+    fn create_requester(
+        &self,
+        Caller { name, scopes }: Caller,
+        headers: &HeaderMap,
+    ) -> Result<Requester, Rejection> {
+        Ok(Requester {
+            name,
+            scopes,
+            reason: parse_reason(headers)?,
+            // Whoever can set `http.recovery_token` can unset `http.require_approval` too.
+            needs_approval: self.requires_approval && name != *RECOVERY_TOKEN_NAME,
+        })
     }
 
     async fn check_access(

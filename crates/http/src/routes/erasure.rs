@@ -3,8 +3,8 @@
 use hyper::StatusCode;
 use nilhaven_api::limits::MAX_BODY_BYTES;
 use nilhaven_api::{
-    AuditAction, CompactionReceipt, CompactionRequest, FieldError, PurgeRequest, PurgeResponse,
-    TimeConfirmationReceipt, TimeConfirmationRequest, validate_report_id,
+    ApprovalAction, AuditAction, CompactionReceipt, CompactionRequest, FieldError, PurgeRequest,
+    PurgeResponse, TimeConfirmationReceipt, TimeConfirmationRequest, validate_report_id,
 };
 
 use super::AUDIT_TARGET;
@@ -23,6 +23,9 @@ pub(super) async fn purge_reports(
         after,
     } = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     let after = after.as_deref().map(parse_cursor).transpose()?;
+    caller
+        .check_approval(backend, ApprovalAction::Purge, None)
+        .await?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %expired_before, "purge requested");
     let entry = caller.audit(AuditAction::Purge).with_detail(expired_before);
     entry.record(backend).await?;

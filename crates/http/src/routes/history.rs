@@ -1,7 +1,7 @@
 //! `POST /v1/loss-acceptances`.
 
 use nilhaven_api::limits::MAX_BODY_BYTES;
-use nilhaven_api::{AuditAction, LossAcceptanceReceipt, LossAcceptanceRequest};
+use nilhaven_api::{ApprovalAction, AuditAction, LossAcceptanceReceipt, LossAcceptanceRequest};
 
 use super::AUDIT_TARGET;
 use super::authorization::{GuardedBody, Requester};
@@ -16,6 +16,9 @@ pub(super) async fn accept_loss(
 ) -> Result<Response, Rejection> {
     let LossAcceptanceRequest { generation_id } =
         parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    caller
+        .check_approval(backend, ApprovalAction::AcceptLoss, None)
+        .await?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "loss acceptance requested");
     caller
         .audit(AuditAction::AcceptLoss)

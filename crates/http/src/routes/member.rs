@@ -15,8 +15,8 @@ use super::reports::recent::has_order;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
-    Request, Router, audit, backup_keys, erasure, explanations, history, manifest_approval,
-    parse_parameters, reject_method, rescoring, tokens,
+    Request, Router, approvals, audit, backup_keys, erasure, explanations, history,
+    manifest_approval, parse_parameters, reject_method, rescoring, tokens,
 };
 use crate::background::join_handler;
 use crate::query_threads::QueryThreads;
@@ -241,6 +241,17 @@ impl<B: MemberBackend> MemberRouter<B> {
                 manifest_approval::approve_manifest(&*self.backend, caller, body).await
             }
             (_, "/v1/manifest-approvals" | "/v1/loss-acceptances", _) => Ok(reject_method("POST")),
+            (&Method::GET, "/v1/approvals", _) => {
+                authorize(Access::Read(Scope::Audit)).await?;
+                approvals::list_approvals(&*self.backend, authorizer.requires_approval).await
+            }
+            (&Method::POST, "/v1/approvals", _) => {
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                approvals::set_approval(&*self.backend, caller, body).await
+            }
+            (_, "/v1/approvals", _) => Ok(reject_method("GET, HEAD, POST")),
             (&Method::GET, "/v1/audit", _) => {
                 authorize(Access::Read(Scope::Audit)).await?;
                 audit::list_entries(&*self.backend, request.uri()).await

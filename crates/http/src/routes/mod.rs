@@ -2,6 +2,7 @@
 
 mod aggregator;
 mod amendments;
+mod approvals;
 mod assets;
 mod audit;
 mod authorization;

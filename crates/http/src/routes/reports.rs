@@ -12,10 +12,10 @@ use nilhaven_api::limits::{
     MAX_PAGE_REPORTS,
 };
 use nilhaven_api::{
-    Allowance, AuditAction, FIRST_REVISION, FieldError, ProblemCode, ReportBatchRequest,
-    ReportBatchResponse, ReportOutcome, ReportPage, ReportReceipt, ReportRecord, ReportRequest,
-    ReportSearchRequest, ReportState, RetractionRestore, RetractionRestoreReceipt, Rules, Scope,
-    ValidReport, normalize_identifier, validate_report_id,
+    Allowance, ApprovalAction, AuditAction, FIRST_REVISION, FieldError, ProblemCode,
+    ReportBatchRequest, ReportBatchResponse, ReportOutcome, ReportPage, ReportReceipt,
+    ReportRecord, ReportRequest, ReportSearchRequest, ReportState, RetractionRestore,
+    RetractionRestoreReceipt, Rules, Scope, ValidReport, normalize_identifier, validate_report_id,
 };
 use percent_encoding::percent_decode_str;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -335,6 +335,9 @@ impl<B: MemberBackend> ReportRoutes<B> {
         caller: Requester,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
+        caller
+            .check_approval(&*self.backend, ApprovalAction::Export, None)
+            .await?;
         let [after, limit, _, _] =
             parse_parameters(uri, ["after", "limit", "unverified", "token_proofs"])?;
         let allows_unverified = parse_flag(uri, "unverified")?;

@@ -3,8 +3,9 @@
 use hyper::StatusCode;
 use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BODY_BYTES, MAX_TOKENS};
 use nilhaven_api::{
-    AuditAction, Caller, CreatedToken, FieldError, ProblemCode, RECOVERY_TOKEN_NAME, TokenBackup,
-    TokenError, TokenList, TokenRequest, TokenSecret, parse_token_name,
+    ApprovalAction, AuditAction, Caller, CreatedToken, FieldError, ProblemCode,
+    RECOVERY_TOKEN_NAME, Scope, TokenBackup, TokenError, TokenList, TokenRequest, TokenSecret,
+    parse_token_name,
 };
 
 use super::AUDIT_TARGET;
@@ -29,6 +30,11 @@ pub(super) async fn create_token(
         return Err(FieldError::new("token", cause).into());
     }
     let (name, scopes) = (holder.name, holder.scopes.to_vec());
+    if scopes.contains(&Scope::Admin) {
+        caller
+            .check_approval(backend, ApprovalAction::AdminToken, Some(&name))
+            .await?;
+    }
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, ?scopes, "token creation requested");
     let scope_names = Vec::from_iter(scopes.iter().map(|scope| scope.as_str())).join(",");
     let entry = caller
@@ -95,6 +101,9 @@ pub(super) async fn restore_tokens(
         );
         return Err(FieldError::new("tokens", cause).into());
     }
+    caller
+        .check_restore_approvals(backend, &backup.tokens)
+        .await?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, token_count = backup.tokens.len(), "token restore requested");
     caller
         .audit(AuditAction::RestoreTokens)

@@ -31,6 +31,7 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/loss-acceptances",
         "POST /v1/manifest-approvals",
         "POST /v1/audit-prunings",
+        "POST /v1/approvals",
         "POST /v1/tokens",
         "POST /v1/token-backup",
         "PUT /v1/manifest",

@@ -1,6 +1,7 @@
 //! The subcommands, one module each.
 
 mod accept_loss;
+mod approval;
 mod attest;
 mod audit;
 mod backup;
@@ -69,6 +70,8 @@ pub enum Command {
     Rescore(rescore::RescoreArgs),
     /// Create, list or revoke a member's API tokens.
     Token(token::TokenArgs),
+    /// Let another admin export, purge, create an admin token or accept a loss.
+    Approval(approval::ApprovalArgs),
     /// List, verify or prune a member's audit log.
     Audit(audit::AuditArgs),
     /// Load reports from a CSV or JSON Lines file.
@@ -128,6 +131,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Compact(args) => compact::run_compact(args),
         Command::Rescore(args) => rescore::run_rescore(args),
         Command::Token(args) => token::run_token(args),
+        Command::Approval(args) => approval::run_approval(args),
         Command::Audit(args) => audit::run_audit(args),
         Command::Import(args) => import::run_import(args),
         Command::Export(args) => export::run_export(args),

@@ -8,12 +8,12 @@ use crate::harness::{TestCluster, TestDirectory, build_command, run_failing, wai
 
 const CARD: &str = "4539148803436467";
 
-fn start_cluster() -> TestCluster {
+pub fn start_cluster() -> TestCluster {
     TestCluster::start_with(|spec| (spec.members, spec.min_responders) = (4, 2))
 }
 
 /// Returns the command `line` for member `m00`, with `token` or else the token `config`.
-fn build_member_command(cluster: &TestCluster, token: Option<&str>, line: &str) -> Command {
+pub fn build_member_command(cluster: &TestCluster, token: Option<&str>, line: &str) -> Command {
     let member = &cluster.file.members[0];
     let mut command = build_command(&Vec::from_iter(line.split(' ')));
     command.args(["--token", token.unwrap_or(&member.api_token)]);
@@ -24,7 +24,7 @@ fn build_member_command(cluster: &TestCluster, token: Option<&str>, line: &str) 
 }
 
 #[track_caller]
-fn run_command(command: &mut Command) -> String {
+pub fn run_command(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{output:?}");
     String::from_utf8(output.stdout).unwrap().trim().to_owned()

@@ -17,7 +17,7 @@ fn start_cluster() -> TestCluster {
 }
 
 /// Adds `setting` to the `[http]` table of node `name`, and returns the path of its configuration.
-fn add_http_setting(cluster: &TestCluster, name: &str, setting: &str) -> PathBuf {
+pub fn add_http_setting(cluster: &TestCluster, name: &str, setting: &str) -> PathBuf {
     let path = &cluster.file.find_node(name).unwrap().config;
     let text = fs::read_to_string(path).unwrap();
     fs::write(path, text.replace("[http]", &format!("[http]\n{setting}"))).unwrap();

@@ -1,6 +1,7 @@
 //! Tests of the `nilhaven` executable on clusters of real processes. One binary keeps link time low.
 
 mod amendments;
+mod approvals;
 mod attestation;
 mod audit;
 mod bad_input;

@@ -480,6 +480,14 @@ impl MemberBackend for Node {
         (self.store.prune_audit_log(through).await).map_err(convert_write_error)
     }
 
+    async fn set_approval(&self, approval: nilhaven_api::Approval) -> Result<bool, ReportError> {
+        (self.store.set_approval(approval).await).map_err(convert_write_error)
+    }
+
+    async fn list_approvals(&self) -> Result<Vec<nilhaven_api::Approval>, Unavailable> {
+        (self.store.list_approvals().await).map_err(convert_read_error)
+    }
+
     async fn create_token(
         &self,
         holder: Caller,

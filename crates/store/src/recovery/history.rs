@@ -174,7 +174,7 @@ pub(crate) enum HistoryRequirement {
     Behind,
     /// The write accepts the loss of a store that is behind in the generation with this founder.
     BehindInGeneration(u64),
-    /// The write only copies API tokens that the nodes also keep outside the store, revokes one, or is an audit entry.
+    /// The write only copies API tokens that the nodes also keep outside the store, revokes one, or is an audit entry or an approval.
     Any,
 }
 

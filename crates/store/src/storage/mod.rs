@@ -1,6 +1,7 @@
 //! Everything on disk: the Raft log, the report records and the index.
 
 mod amendment;
+pub(crate) mod approvals;
 pub(crate) mod audit;
 mod batch_sequence;
 pub(crate) mod directory;

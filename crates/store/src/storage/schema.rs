@@ -14,6 +14,7 @@
 //! | `h`, report ID | the checksum of the content that the first amendment has replaced |
 //! | `j` | the last pruned entry and the newest entry of the audit log |
 //! | `j`, sequence number | an entry of the audit log; see [`super::audit`] |
+//! | `k` | the approvals of second callers |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `n` | the normalization version of all tokens; 1 if absent |
 //! | `o` | the Unix time of the latest retokenization that a scoring service must learn of |

@@ -1,0 +1,86 @@
+//! Bodies of the `/v1/approvals` routes, with which a second caller permits a sensitive request.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// What needs an approval. The order of the variants is part of the disk format: only append.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ApprovalAction {
+    /// Listing all reports, as an export or a backup does.
+    Export,
+    /// Purging expired reports.
+    Purge,
+    /// Creating or restoring a token with the scope `admin`.
+    AdminToken,
+    /// Starting a new history, as a restore also does.
+    AcceptLoss,
+    /// Deleting entries of the audit log.
+    PruneAudit,
+}
+
+impl ApprovalAction {
+    /// All actions, in declaration order.
+    pub const ALL: [Self; 5] = [
+        Self::Export,
+        Self::Purge,
+        Self::AdminToken,
+        Self::AcceptLoss,
+        Self::PruneAudit,
+    ];
+
+    /// Returns the action as it appears in JSON.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Export => "export",
+            Self::Purge => "purge",
+            Self::AdminToken => "admin_token",
+            Self::AcceptLoss => "accept_loss",
+            Self::PruneAudit => "prune_audit",
+        }
+    }
+}
+
+/// Body of `POST /v1/approvals`. It replaces an approval with the same first three fields.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApprovalRequest {
+    /// The token or user that may act.
+    pub caller: String,
+    /// What it may do, any number of times.
+    pub action: ApprovalAction,
+    /// The name of the new token, for [`ApprovalAction::AdminToken`] only.
+    pub token_name: Option<String>,
+    /// The end of the approval. A past time withdraws it.
+    pub expires_at: Timestamp,
+}
+
+impl ApprovalRequest {
+    /// Returns whether this is for `action` by `caller`, whenever it expires.
+    pub fn has_subject(
+        &self,
+        caller: &str,
+        action: ApprovalAction,
+        token_name: Option<&str>,
+    ) -> bool {
+        (&*self.caller, self.action, self.token_name.as_deref()) == (caller, action, token_name)
+    }
+}
+
+/// An approval, and who has granted it. Its fields are part of the disk format.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Approval {
+    /// What is approved.
+    pub grant: ApprovalRequest,
+    /// The token or user that sent the request.
+    pub approver: String,
+}
+
+/// The answer to `GET /v1/approvals`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApprovalList {
+    /// Whether the answering node has `http.require_approval`.
+    pub required: bool,
+    /// The approvals that have not expired, oldest first.
+    pub approvals: Vec<Approval>,
+}
