@@ -42,6 +42,7 @@ tests:
   - name: an absent identity provider raises an alert after 5 minutes
     interval: 1m
     input_series:
+      - {series: nilhaven_node_ready, values: 1x10}
       - {series: 'nilhaven_oidc_provider_down{instance="absent"}', values: 1x10}
       - {series: 'nilhaven_oidc_provider_down{instance="restarted"}', values: 0x4 1x2 0x3}
     promql_expr_test:
@@ -53,6 +54,7 @@ tests:
   - name: a node certificate raises a warning 30 days before its expiry, and a critical alert 7 days before
     interval: 1m
     input_series:
+      - {series: nilhaven_node_ready, values: 1x5}
       - {series: 'nilhaven_node_certificate_expiry_timestamp_seconds{instance="31-days"}', values: 2678400x5}
       - {series: 'nilhaven_node_certificate_expiry_timestamp_seconds{instance="29-days"}', values: 2505600x5}
       - {series: 'nilhaven_node_certificate_expiry_timestamp_seconds{instance="6-days"}', values: 518400x5}
