@@ -102,8 +102,7 @@ pub(super) async fn set_approval(
     let grant: ApprovalRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     validate_request(&grant)?;
     if grant.caller == *caller.name {
-        let error = FieldError::new("caller", "nobody can change their own approvals");
-        return Err(error.with_code(ProblemCode::Forbidden).into());
+        return Err(FieldError::new("caller", "nobody can change their own approvals").into());
     }
     let subject = [grant.action.as_str()]
         .into_iter()
