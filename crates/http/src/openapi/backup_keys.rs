@@ -4,7 +4,7 @@ use nilhaven_api::Scope;
 use serde_json::{Value, json};
 
 use super::paths::Operation;
-use super::schemas::{describe_object, describe_request, describe_type};
+use super::schemas::{allow_null, describe_object, describe_request, describe_type};
 
 pub(super) fn build_paths() -> Value {
     let operation = Operation::new(
@@ -24,7 +24,7 @@ pub(super) fn build_schemas() -> Value {
     );
     let key = describe_type("string", "The AES-256-GCM-SIV key, in hexadecimal.");
     json!({
-        "BackupKeyRequest": describe_request(json!({"key_id": key_id}), &["key_id"]),
+        "BackupKeyRequest": describe_request(json!({"key_id": allow_null(key_id.clone())}), &["key_id"]),
         "BackupKey": describe_object(json!({"key_id": key_id, "key": key}), &[]),
     })
 }
