@@ -23,3 +23,22 @@ the live quota at the other four coordinators.
 
 The first rate was 4,000 identifiers/s with a burst of 512. In the model of `timing/congestion/tests.rs`, at 90% of a capacity of 10,000/s, the start of a flood then cost 952 refusals and 4,780 timeouts.
 With 1,000/s and 256 it costs none, and the flood still gets over half of the spare capacity.
+
+## Screening
+
+| question | options | choice |
+|---|---|---|
+| The client's rate | its own controller; a backoff for each query | A backoff, during which the query keeps its permit. The gateway already has a controller, and two would interact. |
+| Order | the file's; shuffled as a whole; shuffled in blocks | Blocks of 8,192 rows. A whole shuffle needs the file in memory, and leaves no prefix from which to resume. Responders can still tell that a token is in the same block as yesterday. |
+| Changes | only the changes in `--output`; a second file | A second file. A list of changes cannot be the next day's baseline. |
+| A row with an invalid identifier | reject it; ignore the cell | Query the others. A flag is reported, and `clear` becomes `invalid`, so a typing error hides nothing. |
+
+One run screened a list of email addresses beside `steady.toml` at 12,000 queries/s without events, with 100,000 reported identifiers, on 24 virtual cores of a busy host. It was stopped after 30 s.
+
+| | identifiers/s | live verdict fraction | complete | p50, ms |
+|---|---|---|---|---|
+| without a screening | | 1.0 | 99.6% | 130 |
+| with one | 14,200 | 0.9994 | 98.1% | 131 |
+
+That rate is 5 million in 6 minutes, and is what 256 queries in flight allow. The command used a quarter of a core. All 232 lost queries, of 27 members, were in two consecutive seconds near the screening's start.
+Whether the screening or the host caused them is unknown, so **99.99% beside a screening is not shown**. A repetition failed because other work took the cores.
