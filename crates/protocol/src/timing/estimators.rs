@@ -125,7 +125,7 @@ impl Margin {
     }
 }
 
-/// A time that about one sample in several hundred exceeds, from the smoothed mean and deviation.
+/// A time that about one sample in a thousand exceeds, from the smoothed mean and deviation.
 ///
 /// Unlike a [`Margin`], it follows a change within a few dozen samples, in both directions.
 #[derive(Clone, Copy, Debug)]
@@ -135,7 +135,7 @@ pub(crate) struct UpperBound {
 }
 
 impl UpperBound {
-    const DEVIATION_FACTOR: f64 = 6.0;
+    const DEVIATION_FACTOR: f64 = 9.0;
     /// The weight of a new sample.
     const GAIN: f64 = 1.0 / 32.0;
 
@@ -211,9 +211,9 @@ mod tests {
             }
             bound.get() / MILLISECOND
         };
-        assert_eq!(add_samples([4, 6]), 11);
-        assert_eq!(add_samples([4, 14]), 39);
-        assert_eq!(add_samples([4, 6]), 11);
+        assert_eq!(add_samples([4, 6]), 14);
+        assert_eq!(add_samples([4, 14]), 54);
+        assert_eq!(add_samples([4, 6]), 14);
     }
 
     #[test]
