@@ -10,11 +10,17 @@ const MIN_BURST_BYTES: f64 = 1e6;
 /// The number of members that are stalled or late at once grows with the consortium.
 const BURST_BYTES_PER_MEMBER: f64 = 25e3;
 
+/// How many times as much a necessary request earns while links have no queues. At the peak rate, that covers about
+/// ten members instead of four, and four are often stalled or slow at once (journal/faults-by-cause.md).
+const IDLE_LINK_FACTOR: f64 = 3.0;
+
 /// Limits a coordinator's speculative requests to as many bytes as its necessary ones, plus a fixed rate
 /// that no link notices. Hedges therefore cannot multiply the traffic of a congested network.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HedgeBudget {
     bucket: TokenBucket,
+    /// Whether the members' delays show no queue.
+    pub has_idle_links: bool,
     /// The bytes of necessary requests and their replies so far.
     pub necessary_bytes: u64,
     /// The same for speculative ones.
@@ -25,6 +31,7 @@ impl Default for HedgeBudget {
     fn default() -> Self {
         Self {
             bucket: TokenBucket::new(BYTES_PER_SECOND, MIN_BURST_BYTES),
+            has_idle_links: false,
             necessary_bytes: 0,
             speculative_bytes: 0,
         }
@@ -41,7 +48,12 @@ impl HedgeBudget {
     /// Returns whether a request may be sent, which with its reply takes `byte_count` bytes.
     pub fn add_request(&mut self, byte_count: usize, is_speculative: bool) -> bool {
         if !is_speculative {
-            self.bucket.earn(byte_count as f64);
+            let factor = if self.has_idle_links {
+                IDLE_LINK_FACTOR
+            } else {
+                1.0
+            };
+            self.bucket.earn(factor * byte_count as f64);
             self.necessary_bytes += byte_count as u64;
         } else if self.bucket.try_spend(byte_count as f64) {
             self.speculative_bytes += byte_count as u64;
@@ -71,5 +83,21 @@ mod tests {
         assert_eq!(count_covers(40, 5_000_000), 5);
         assert_eq!(count_covers(400, 5_000_000), 30);
         assert_eq!(count_covers(400, 0), 5);
+    }
+
+    #[test]
+    fn necessary_requests_pay_for_three_times_as_many_hedges_on_idle_links() {
+        let hedge_counts = [false, true].map(|has_idle_links| {
+            let mut budget = HedgeBudget {
+                has_idle_links,
+                ..HedgeBudget::default()
+            };
+            while budget.add_request(1_000, true) {}
+            budget.add_request(10_000, false);
+            (0..)
+                .take_while(|_| budget.add_request(1_000, true))
+                .count()
+        });
+        assert_eq!(hedge_counts, [10, 30]);
     }
 }
