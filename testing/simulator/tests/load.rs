@@ -89,8 +89,7 @@ fn known_issue_verdicts_omit_running_members_during_a_partial_partition() {
 }
 
 #[test]
-#[should_panic(expected = "queries have no response within the deadline")]
-fn known_issue_responses_are_late_at_twice_the_capacity() {
+fn responses_are_in_time_at_twice_the_capacity() {
     let results = run_seeds(&create_double_load(), 0..6).unwrap();
     let queries = results.iter().flat_map(|result| &result.queries);
     let late_count = queries.filter(|query| query.response.is_none()).count();
