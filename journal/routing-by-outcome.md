@@ -28,4 +28,4 @@ it then keeps sums complete during a removal, and a gateway must not look for a 
 | slow links that add up, on real processes, one run | 1 to 12 of about 95 verdicts | 252 of 258 |
 
 **Cost.** With round trips of 60 ms to all but one aggregator, nearly 90% of the queries miss the deadline. Gateways now try the near one even if it lacks a member, and
-get incomplete verdicts in place of refusals. Two tests required that no query goes there. They still do at 40 and 50 ms, and at 60 ms unless the other coordinators lose over three quarters.
+get incomplete verdicts in place of refusals. Two tests required that no query goes there. They still do at 40 and 50 ms, and at 60 ms unless the other coordinators lose over three quarters. Under 5% of the queries may then be lost at the near one.

@@ -236,6 +236,11 @@ fn check_near_aggregator_partition(
             .filter(|query| query.attempts.first_coordinator != Some(0) && query.is_lost())
             .count();
         if round_trip_ms == 60 && 4 * far_lost_count > 3 * (query_count - near_count) {
+            let near_lost_count = queries.filter(|query| query.is_lost()).count() - far_lost_count;
+            assert!(
+                20 * near_lost_count < query_count,
+                "{near_lost_count} of {query_count} queries are lost at the near coordinator"
+            );
             continue;
         }
         assert_eq!(near_count, 0, "round_trip_ms = {round_trip_ms}");
