@@ -19,6 +19,7 @@ use serde::Serialize;
 
 use crate::{
     AtomicFile, ImportError, OutcomeCounts,
+    backup_base::BaseBackup,
     backup_encryption::{BodyWriter, generate_backup_key},
     backup_file::{
         BACKUP_VERSION, BackupFile, BackupReader, Entry, FORMAT_NAME, Header, Line,
@@ -45,6 +46,65 @@ pub enum BackupEncryption {
     StorageKey,
     /// The file is JSON Lines with readable identifiers.
     Plaintext,
+}
+
+/// How a backup is written.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupOptions<'a> {
+    /// Whether it is encrypted.
+    pub encryption: BackupEncryption,
+    /// A full backup. The new one is then *differential*: it has only what differs from that.
+    pub base: Option<&'a Path>,
+}
+
+impl From<BackupEncryption> for BackupOptions<'_> {
+    fn from(encryption: BackupEncryption) -> Self {
+        Self {
+            encryption,
+            base: None,
+        }
+    }
+}
+
+/// The files of a restore.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupSource<'a> {
+    /// The backup.
+    pub path: &'a Path,
+    /// The full backup against which that was written, if it is differential.
+    pub base: Option<&'a Path>,
+}
+
+impl<'a, P: AsRef<Path> + ?Sized> From<&'a P> for BackupSource<'a> {
+    fn from(path: &'a P) -> Self {
+        Self {
+            path: path.as_ref(),
+            base: None,
+        }
+    }
+}
+
+impl BackupSource<'_> {
+    /// Returns the files in the order of their restore, which ends with the newest.
+    async fn open_files(
+        self,
+        client: &Client,
+        keys: Option<&StorageKeys>,
+    ) -> Result<Vec<BackupFile>, ImportError> {
+        let file = BackupFile::open(client, self.path, keys).await?;
+        let Some(base_path) = self.base else {
+            return file
+                .base_id
+                .is_none()
+                .then(|| vec![file])
+                .ok_or(ImportError::BaseMissing);
+        };
+        let base = BackupFile::open(client, base_path, keys).await?;
+        if file.base_id.as_ref() != Some(&base.id) {
+            return Err(ImportError::WrongBase(base.path));
+        }
+        Ok(vec![base, file])
+    }
 }
 
 /// The contents of a backup.
@@ -79,12 +139,16 @@ pub struct RestoreSummary {
 pub async fn create_backup(
     client: &Client,
     path: &Path,
-    encryption: BackupEncryption,
+    options: impl Into<BackupOptions<'_>>,
     on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
     let mut file = AtomicFile::create(path)?;
     let previous = PreviousBackup::open(client, path).await?;
-    let summary = write_entries(client, &mut file, encryption, previous, on_progress).await?;
+    let options = options.into();
+    if options.base.is_some() && previous.as_ref().is_some_and(|previous| previous.is_full) {
+        return Err(ImportError::DestinationIsFull(path.to_owned()));
+    }
+    let summary = write_entries(client, &mut file, options, previous, on_progress).await?;
     file.commit()?;
     Ok(summary)
 }
@@ -93,10 +157,10 @@ pub async fn create_backup(
 pub async fn write_backup(
     client: &Client,
     output: &mut impl Write,
-    encryption: BackupEncryption,
+    options: impl Into<BackupOptions<'_>>,
     on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
-    let summary = write_entries(client, output, encryption, None, on_progress).await?;
+    let summary = write_entries(client, output, options.into(), None, on_progress).await?;
     output.flush().map_err(ImportError::Write)?;
     Ok(summary)
 }
@@ -104,10 +168,16 @@ pub async fn write_backup(
 async fn write_entries(
     client: &Client,
     output: &mut impl Write,
-    encryption: BackupEncryption,
-    mut previous: Option<PreviousBackup>,
+    BackupOptions { encryption, base }: BackupOptions<'_>,
+    previous: Option<PreviousBackup>,
     mut on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
+    let (mut earlier_backups, mut base_backup) = (Vec::from_iter(previous), None);
+    if let Some(path) = base {
+        base_backup = Some(BaseBackup::open(client, path).await?);
+        // A differential backup cannot express that the member has lost an ID of its base.
+        earlier_backups.extend(PreviousBackup::open(client, path).await?);
+    }
     let has_token_proofs = encryption == BackupEncryption::StorageKey;
     let mut pages = pin!(stream_pages(client, has_token_proofs).await?);
     let token_proof_key = client.get_status().await?.node.token_proof_key;
@@ -125,6 +195,7 @@ async fn write_entries(
         has_tokens: token_line.is_some(),
         created_at: Some(Timestamp::now()),
         key_id,
+        base_id: base_backup.as_ref().map(|base| base.id.clone()),
         token_proof_key: token_proof_key.filter(|_| has_token_proofs),
     };
     write_json_line(&mut lines, &header)?;
@@ -135,9 +206,11 @@ async fn write_entries(
         write_json_line(&mut lines, &token_line)?;
     }
     while let Some(page) = pages.try_next().await? {
-        if let Some(previous) = &mut previous {
-            previous.check_page(&page)?;
-        }
+        (earlier_backups.iter_mut()).try_for_each(|earlier| earlier.check_page(&page))?;
+        let base_lines = (base_backup.as_mut())
+            .map(|base| base.take_lines(page.next_after.as_deref()))
+            .transpose()?
+            .unwrap_or_default();
         let proofs = page
             .token_proofs
             .into_iter()
@@ -150,11 +223,13 @@ async fn write_entries(
                 ReportState::Retracted => Entry::Retracted(record.report.report_id),
             });
         for entry in entries.chain(page.retracted_ids.into_iter().map(Entry::Retracted)) {
+            let start = lines.len();
+            write_json_line(&mut lines, &entry)?;
             match entry {
+                _ if base_lines.contains(&lines[start..]) => lines.truncate(start),
                 Entry::Report(_) => summary.reports += 1,
                 _ => summary.retractions += 1,
             }
-            write_json_line(&mut lines, &entry)?;
         }
         hasher.update(&lines);
         body.write_lines(&lines, false)
@@ -168,7 +243,7 @@ async fn write_entries(
     Ok(summary)
 }
 
-/// Verifies the checksum of the backup at `path`, then adds its reports, retractions and API tokens
+/// Verifies the checksums of `source`, then adds its reports, retractions and API tokens
 /// to the member. Reports that the member already has or has retracted are unchanged, so an interrupted
 /// restore can be repeated. It starts over if the store may have been replaced meanwhile, and accepts
 /// only a loss that preceded the call. `on_progress` gets the completed and the total number of entries.
@@ -176,29 +251,39 @@ async fn write_entries(
 /// `keys` are those of the member that wrote the backup, if that is another one.
 pub async fn restore_backup(
     client: &Client,
-    path: &Path,
+    source: impl Into<BackupSource<'_>>,
     keys: Option<&StorageKeys>,
     concurrency: usize,
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<RestoreSummary, ImportError> {
     let mut uploader = Uploader::connect(client, true).await?;
     let mut store = uploader.identify_store().await?;
-    let file = &BackupFile::open(&uploader.client, path, keys).await?;
-    let entry_count = verify_backup(file)?;
-    uploader.select_token_proofs(file.token_proof_key.as_deref());
-    if let Some(remaining_count) = uploader.remaining_identifiers
-        && !uploader.uses_token_proofs
-    {
-        check_import_budget(file, remaining_count)?;
+    let files = source.into().open_files(&uploader.client, keys).await?;
+    let mut entry_count = 0;
+    for file in &files {
+        entry_count += verify_backup(file)?;
+        uploader.select_token_proofs(file.token_proof_key.as_deref());
+        if let Some(remaining_count) = uploader.remaining_identifiers
+            && !uploader.uses_token_proofs
+        {
+            check_import_budget(file, remaining_count)?;
+        }
     }
     for _ in 0..MAX_RESTORE_ATTEMPTS {
-        let mut reader = BackupReader::open(file)?;
-        let token_line = reader.token_line.take();
+        let token_line = BackupReader::open(&files[files.len() - 1])?.token_line;
         if let Some(token_line) = &token_line {
             token_line.restore_named_tokens(&uploader.client).await?;
         }
-        let on_entries = |completed_count| on_progress(completed_count, entry_count);
-        let mut summary = restore_entries(&uploader, reader, concurrency, on_entries).await?;
+        let (mut summary, mut completed_count) = (RestoreSummary::default(), 0);
+        for file in &files {
+            uploader.select_token_proofs(file.token_proof_key.as_deref());
+            let on_entries = |count| {
+                completed_count += count;
+                on_progress(completed_count, entry_count);
+            };
+            let reader = BackupReader::open(file)?;
+            restore_entries(&uploader, reader, concurrency, &mut summary, on_entries).await?;
+        }
         let mut later = uploader.identify_store().await?;
         if later.is_behind && !store.is_behind {
             break;
@@ -258,20 +343,20 @@ fn is_sweep_advancing(store: &nilhaven_api::StoreState, earlier_index: u64) -> b
     store.history == Some(HistoryState::Behind) && store.applied_index > earlier_index
 }
 
-/// Uploads the reports and retractions of `reader`. `on_progress` gets the number of completed entries.
+/// Uploads the reports and retractions of `reader`, and adds them to `summary`. `on_progress` gets the size of each completed batch.
 async fn restore_entries(
     uploader: &Uploader,
     mut reader: BackupReader,
     concurrency: usize,
+    summary: &mut RestoreSummary,
     mut on_progress: impl FnMut(u64),
-) -> Result<RestoreSummary, ImportError> {
+) -> Result<(), ImportError> {
     let results = stream_batches(move || reader.read_batch())
         .map(|lines| async { restore_batch(uploader, lines?).await })
         .buffer_unordered(concurrency.max(1));
     let mut results = pin!(results);
-    let (mut summary, mut completed_count) = (RestoreSummary::default(), 0);
     while let Some((outcomes, retraction_count)) = results.try_next().await? {
-        completed_count += outcomes.len() as u64 + retraction_count;
+        on_progress(outcomes.len() as u64 + retraction_count);
         summary.retractions += retraction_count;
         for (report_id, outcome) in outcomes {
             summary.reports.add_outcome(outcome);
@@ -281,9 +366,8 @@ async fn restore_entries(
                 summary.first_conflicts.push(report_id);
             }
         }
-        on_progress(completed_count);
     }
-    Ok(summary)
+    Ok(())
 }
 
 /// Returns the number of entries.

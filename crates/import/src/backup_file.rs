@@ -39,6 +39,9 @@ pub(crate) struct Header {
     /// A node with this [`nilhaven_api::NodeStatus::token_proof_key`] accepts the reports' proofs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token_proof_key: Option<String>,
+    /// The [`BackupFile::id`] of the full backup whose lines this one omits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_id: Option<String>,
 }
 
 /// A line after the header.
@@ -85,6 +88,9 @@ fn read_header(path: &Path) -> Result<(BufReader<File>, Vec<u8>, Header), Import
 /// A backup, with its key if it is encrypted.
 pub(crate) struct BackupFile {
     pub path: PathBuf,
+    /// The hash of the header, which has the time of the backup and its random key ID.
+    pub id: String,
+    pub base_id: Option<String>,
     pub token_proof_key: Option<String>,
     key: Option<DataKey>,
 }
@@ -96,7 +102,7 @@ impl BackupFile {
         path: &Path,
         keys: Option<&StorageKeys>,
     ) -> Result<Self, ImportError> {
-        let (.., header) = read_header(path)?;
+        let (_, bytes, header) = read_header(path)?;
         let key = match header.key_id.as_deref().map(DataKeyId::from_hex) {
             Some(Some(id)) => Some(find_backup_key(client, keys, id).await?),
             Some(None) => return Err(create_damage_error(1, "key_id is malformed")),
@@ -105,6 +111,8 @@ impl BackupFile {
         let path = path.to_owned();
         Ok(Self {
             path,
+            id: blake3::hash(&bytes).to_hex().to_string(),
+            base_id: header.base_id,
             token_proof_key: header.token_proof_key,
             key,
         })

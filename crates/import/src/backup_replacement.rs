@@ -51,6 +51,7 @@ impl IdCursor {
 /// The backup that a new one is about to replace.
 pub(crate) struct PreviousBackup {
     path: PathBuf,
+    pub is_full: bool,
     cursors: [IdCursor; 2],
 }
 
@@ -61,25 +62,25 @@ impl PreviousBackup {
         if !path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
             return Ok(None);
         }
-        let open_cursors = |file| Ok([IdCursor::open(&file, false)?, IdCursor::open(&file, true)?]);
-        let cursors = match BackupFile::open(client, path, None)
+        let open_cursors = |file: BackupFile| {
+            Ok(Self {
+                cursors: [IdCursor::open(&file, false)?, IdCursor::open(&file, true)?],
+                is_full: file.base_id.is_none(),
+                path: file.path,
+            })
+        };
+        match BackupFile::open(client, path, None)
             .await
             .and_then(open_cursors)
         {
             Err(ImportError::BackupKeyMissing(storage_key)) => {
                 let path = path.to_owned();
-                return Err(ImportError::DestinationKeyMissing { path, storage_key });
+                Err(ImportError::DestinationKeyMissing { path, storage_key })
             }
-            Err(ImportError::NotBackup) => {
-                return Err(ImportError::DestinationNotBackup(path.to_owned()));
-            }
-            Err(ImportError::DamagedBackup { .. }) => return Ok(None),
-            result => result?,
-        };
-        Ok(Some(Self {
-            path: path.to_owned(),
-            cursors,
-        }))
+            Err(ImportError::NotBackup) => Err(ImportError::DestinationNotBackup(path.to_owned())),
+            Err(ImportError::DamagedBackup { .. }) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Fails if `page`, the next page of an export, lacks an ID in its range or a retraction of one.

@@ -81,7 +81,7 @@ pub enum ImportError {
     )]
     StoreReplaced,
     #[error(
-        "{} is not replaced, because the member lacks its report or retraction {report_id:?}; restore that file first, or move it away if the loss is intended",
+        "no backup is written, because the member lacks the report or retraction {report_id:?} of {}; restore that file first, or move it away if the loss is intended",
         path.display()
     )]
     BackupHasMissingReport { path: PathBuf, report_id: String },
@@ -97,6 +97,16 @@ pub enum ImportError {
         path: PathBuf,
         storage_key: StorageKeyId,
     },
+    #[error("{} is a differential backup; --base needs a full one", .0.display())]
+    BaseNotFull(PathBuf),
+    #[error("{} is a full backup, so a differential one does not replace it", .0.display())]
+    DestinationIsFull(PathBuf),
+    #[error(
+        "the backup is differential; pass the full backup that it was written against as --base"
+    )]
+    BaseMissing,
+    #[error("{} is not the base of this backup; nothing was restored", .0.display())]
+    WrongBase(PathBuf),
     #[error("the node returned a malformed backup key")]
     MalformedBackupKey,
     #[error("the backup is damaged at line {line}: {cause}")]

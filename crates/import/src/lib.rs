@@ -5,6 +5,7 @@
 //! `docs/import.md` describes the file formats.
 
 mod backup;
+mod backup_base;
 mod backup_encryption;
 mod backup_file;
 mod backup_levels;
@@ -26,7 +27,8 @@ mod store_identity;
 mod upload;
 
 pub use backup::{
-    BackupEncryption, BackupSummary, RestoreSummary, create_backup, restore_backup, write_backup,
+    BackupEncryption, BackupOptions, BackupSource, BackupSummary, RestoreSummary, create_backup,
+    restore_backup, write_backup,
 };
 pub use backup_file::BACKUP_VERSION;
 pub use error::ImportError;

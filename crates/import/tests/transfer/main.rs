@@ -2,6 +2,7 @@
 
 mod backup_encryption;
 mod backup_levels;
+mod differential_backups;
 mod former_readings;
 mod remapped_columns;
 mod reruns;

@@ -7,7 +7,8 @@ use anyhow::ensure;
 use nilhaven_client::api::TokenRestoreReceipt;
 use nilhaven_config::{FINGERPRINT_KEY_FILE, read_storage_keys};
 use nilhaven_import::{
-    BackupEncryption, BackupSummary, create_backup, restore_backup, write_backup,
+    BackupEncryption, BackupOptions, BackupSource, BackupSummary, create_backup, restore_backup,
+    write_backup,
 };
 
 use super::accept_loss::NEW_HISTORY_MESSAGE;
@@ -20,6 +21,9 @@ use crate::standard_streams::{InputFile, is_standard_output};
 pub struct BackupArgs {
     /// The file to write, or - for standard output. It is encrypted under the member's storage key.
     file: PathBuf,
+    /// Write only what differs from this full backup. A restore needs both files.
+    #[arg(long, value_name = "FULL")]
+    base: Option<PathBuf>,
     /// Write JSON Lines with readable identifiers, which any member can restore.
     #[arg(long)]
     plaintext: bool,
@@ -37,6 +41,9 @@ pub struct BackupArgs {
 pub struct RestoreArgs {
     /// A file from `nilhaven backup`, or - for standard input.
     file: PathBuf,
+    /// The full backup against which FILE was written, if that is differential.
+    #[arg(long, value_name = "FULL")]
+    base: Option<PathBuf>,
     /// The organization directory, or a node's keys/, of another member that wrote the backup.
     #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
@@ -54,10 +61,12 @@ pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
         true => BackupEncryption::Plaintext,
         false => BackupEncryption::StorageKey,
     };
+    let base = args.base.as_deref();
+    let options = BackupOptions { encryption, base };
     if is_standard_output(&args.file) {
         let mut stdout = BufWriter::new(std::io::stdout().lock());
         let summary = block_on(async {
-            Ok(write_backup(&client, &mut stdout, encryption, on_progress).await?)
+            Ok(write_backup(&client, &mut stdout, options, on_progress).await?)
         })?;
         match args.json {
             true => eprintln!("{}", serde_json::to_string(&summary)?),
@@ -66,7 +75,7 @@ pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
         return Ok(());
     }
     let summary =
-        block_on(async { Ok(create_backup(&client, &args.file, encryption, on_progress).await?) })?;
+        block_on(async { Ok(create_backup(&client, &args.file, options, on_progress).await?) })?;
     print_result(
         args.json,
         &summary,
@@ -90,16 +99,13 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         .map(|directory| read_storage_keys(&directory.join(FINGERPRINT_KEY_FILE)))
         .transpose()?;
     let input = InputFile::open(&args.file)?;
+    let source = BackupSource {
+        path: &input.path,
+        base: args.base.as_deref(),
+    };
     let concurrency = args.upload.concurrency.into();
     let summary = block_on(async {
-        Ok(restore_backup(
-            &client,
-            &input.path,
-            keys.as_ref(),
-            concurrency,
-            on_progress,
-        )
-        .await?)
+        Ok(restore_backup(&client, source, keys.as_ref(), concurrency, on_progress).await?)
     })?;
     let new_history = (summary.new_history).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
     let text = format!(

@@ -43,6 +43,7 @@ fn backups_of_before_and_after_a_rotation_restore_a_lost_site() {
     let keys_paths = ["keys/storage-keys.json", "keys/fingerprint-key.json"]
         .map(|name| node_directory.join(name));
     cluster.save_report(NODE, "case-1", &["first-mule"]);
+    cluster.save_report(NODE, "unchanged", &["earlier-mule"]);
     run("backup first.backup");
 
     let output = run("org rotate-storage-key");
@@ -52,7 +53,9 @@ fn backups_of_before_and_after_a_rotation_restore_a_lost_site() {
     cluster.restart_nodes(&[NODE]);
     wait_for_store("storage_key", key_id);
     cluster.save_report(NODE, "case-2", &["second-mule"]);
-    run("backup second.backup");
+    run("report amend case-1 --add device:amended-mule --remove device:first-mule");
+    let output = run("backup second.backup --base first.backup");
+    assert!(output.starts_with("wrote 2 reports"), "{output}");
     for name in ["first.backup", "second.backup"] {
         let contents = fs::read(files.join(name)).unwrap();
         assert_eq!(memchr::memmem::find(&contents, b"-mule"), None);
@@ -79,14 +82,19 @@ fn backups_of_before_and_after_a_rotation_restore_a_lost_site() {
     run(&renew);
     assert!(keys_paths.iter().all(|path| !path.exists()));
     cluster.restart_nodes(&[NODE]);
-    assert_eq!(run("export").lines().count(), 2);
+    assert_eq!(run("export").lines().count(), 3);
 
     cluster.processes.kill_node(NODE).unwrap();
     cluster.processes.erase_data(NODE).unwrap();
     cluster.processes.start_node(NODE).unwrap();
     cluster.wait_for_log(NODE, "the report store is behind");
-    run("restore first.backup");
-    cluster.wait_for_flags("m01-0", "first-mule", 6, 1);
-    run("restore second.backup");
-    cluster.wait_for_flags("m01-0", "second-mule", 6, 1);
+    run("restore second.backup --base first.backup");
+    for (device, flag_count) in [
+        ("earlier-mule", 1),
+        ("first-mule", 0),
+        ("amended-mule", 1),
+        ("second-mule", 1),
+    ] {
+        cluster.wait_for_flags("m01-0", device, 6, flag_count);
+    }
 }

@@ -1,0 +1,94 @@
+//! Backups of what differs from a full one.
+
+use super::*;
+
+async fn create_differential(
+    client: &Client,
+    path: &Path,
+    base: &Path,
+) -> Result<BackupSummary, ImportError> {
+    let options = BackupOptions {
+        encryption: BackupEncryption::StorageKey,
+        base: Some(base),
+    };
+    create_backup(client, path, options, |_| {}).await
+}
+
+#[tokio::test]
+async fn a_differential_backup_has_only_the_changes_and_restores_with_its_base() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let base = create_backup_file(&directory, &client).await;
+    let path = directory.path().join("daily.backup");
+    let summary = create_differential(&client, &path, &base).await.unwrap();
+    assert_eq!(summary, BackupSummary::default());
+
+    // The IDs are before, among and after those of the base.
+    let template = member.lock().reports["r7"].clone().unwrap();
+    for report_id in ["a", "r1500x", "z"].map(str::to_owned) {
+        let report = ReportRequest {
+            report_id: report_id.clone(),
+            ..template.clone()
+        };
+        member.lock().reports.insert(report_id, Some(report));
+    }
+    client.retract_report("r2000").await.unwrap();
+    let summary = create_differential(&client, &path, &base).await.unwrap();
+    assert_eq!((summary.reports, summary.retractions), (3, 1));
+
+    let reports = std::mem::take(&mut member.lock().reports);
+    member.lock().is_behind = true;
+    let source = BackupSource {
+        path: &path,
+        base: Some(&base),
+    };
+    let summary = restore_backup(&client, source, None, 4, |_, _| {})
+        .await
+        .unwrap();
+    assert!(summary.new_history && member.lock().reports == reports);
+}
+
+#[tokio::test]
+async fn a_differential_backup_is_restored_only_with_its_own_base() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let base = create_backup_file(&directory, &client).await;
+    let path = directory.path().join("daily.backup");
+    create_differential(&client, &path, &base).await.unwrap();
+    create_backup(&client, &base, BackupEncryption::StorageKey, |_| {})
+        .await
+        .unwrap();
+    member.lock().reports.clear();
+    for (base, expected) in [(None, "as --base"), (Some(&*base), "is not the base")] {
+        let source = BackupSource { path: &path, base };
+        let error = restore_backup(&client, source, None, 1, |_, _| {})
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        assert!(member.lock().reports.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_differential_backup_needs_an_intact_full_base_and_replaces_none() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let base = create_backup_file(&directory, &client).await;
+    let [path, unwritten, truncated] =
+        ["daily", "unwritten", "truncated"].map(|name| directory.path().join(name));
+    create_differential(&client, &path, &base).await.unwrap();
+    let contents = fs::read(&base).unwrap();
+    fs::write(&truncated, &contents[..contents.len() - 1]).unwrap();
+    for (path, base, expected) in [
+        (&base, &base, "does not replace it"),
+        (&unwritten, &path, "needs a full one"),
+        (&unwritten, &truncated, "is damaged"),
+    ] {
+        let error = create_differential(&client, path, base).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    member.lock().reports.remove("r999");
+    let result = create_differential(&client, &unwritten, &base).await;
+    assert!(
+        matches!(result, Err(ImportError::BackupHasMissingReport { .. })),
+        "{result:?}"
+    );
+    assert!(!unwritten.exists() && fs::read(&base).unwrap() == contents);
+}
