@@ -1,7 +1,7 @@
 //! Accepts the JWT access tokens of an OpenID Connect provider.
 //!
-//! A token is verified once with the provider's published keys, and then found by its hash. It is
-//! valid only while the node's wall clock and the provider's clock both say so.
+//! A token is verified once with the provider's published keys, and then found by its signature. It
+//! is valid only while the node's wall clock and the provider's clock both say so.
 
 mod claims;
 mod provider;
@@ -37,13 +37,20 @@ const FETCH_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_KEY_AGE_MS: i64 = 3_600_000;
 /// A token is used at once, so its `nbf` is ahead of any clock that is slightly behind.
 const NOT_BEFORE_TOLERANCE_MS: i64 = 60_000;
-/// About 4 MiB.
-const MAX_CACHED_TOKENS: usize = 16_384;
+/// About 10 MiB of tokens of the usual 1 KiB.
+const MAX_CACHED_TOKENS: usize = 8192;
+
+/// A token without its signature, which is the secret part, and what it grants.
+struct CachedToken {
+    signed_part: Box<[u8]>,
+    grant: Grant,
+}
 
 /// A snapshot, and the tokens that its keys have verified.
 struct ProviderState {
     snapshot: Snapshot,
-    grants: Arc<RwLock<HashMap<[u8; 32], Grant>>>,
+    /// By the hash of the signature.
+    grants: Arc<RwLock<HashMap<[u8; 32], CachedToken>>>,
 }
 
 impl ProviderState {
@@ -56,12 +63,13 @@ impl ProviderState {
         TimeRange::between(provider_time_ms, jiff::Timestamp::now().as_millisecond())
     }
 
-    fn cache_grant(&self, hash: [u8; 32], grant: Grant) {
+    fn cache_grant(&self, hash: [u8; 32], signed_part: &[u8], grant: Grant) {
         let mut grants = self.grants.write();
         if grants.len() >= MAX_CACHED_TOKENS {
             grants.clear();
         }
-        grants.insert(hash, grant);
+        let signed_part = signed_part.into();
+        grants.insert(hash, CachedToken { signed_part, grant });
     }
 
     fn check_grant(&self, grant: Grant) -> Result<Caller, Problem> {
@@ -132,16 +140,21 @@ impl OidcVerifier {
     fn check_token(&self, token: &[u8]) -> Option<Result<Caller, Problem>> {
         let state = self.state.load();
         let state = state.as_ref()?;
-        let hash = blake3::hash(token).into();
-        if let Some(&grant) = state.grants.read().get(&hash) {
-            return Some(state.check_grant(grant));
+        // Hashing a whole token of 4 KiB would take 3 µs.
+        let (signed_part, signature) =
+            token.split_at(token.iter().rposition(|&byte| byte == b'.').unwrap_or(0));
+        let hash = blake3::hash(signature).into();
+        if let Some(cached) = state.grants.read().get(&hash)
+            && *cached.signed_part == *signed_part
+        {
+            return Some(state.check_grant(cached.grant));
         }
         if state.get_age_ms() > MAX_KEY_AGE_MS {
             return None;
         }
         match verify_token(token, &state.snapshot.keys, &self.settings) {
             Ok(grant) => {
-                state.cache_grant(hash, grant);
+                state.cache_grant(hash, signed_part, grant);
                 Some(state.check_grant(grant))
             }
             Err(TokenFault::Invalid(cause)) => Some(Err(reject_token(&cause))),

@@ -87,6 +87,12 @@ async fn token_needs_a_valid_signature_issuer_audience_lifetime_and_role() {
     }
     let claims = provider.create_claims();
     let token = key.sign_claims(&claims);
+    assert_eq!(check_token(&node, &token).await.0, 200);
+    let mut other_claims = claims.clone();
+    other_claims["sub"] = json!("user-2");
+    let other_token = key.sign_claims(&other_claims);
+    let [(other_signed_part, _), (_, cached_signature)] =
+        [&other_token, &token].map(|token| token.rsplit_once('.').unwrap());
     let symmetric_key = EncodingKey::from_secret(b"secret").unwrap();
     for invalid_token in [
         SigningKey::generate("first").sign_claims(&claims),
@@ -94,6 +100,7 @@ async fn token_needs_a_valid_signature_issuer_audience_lifetime_and_role() {
         jsonwebtoken::encode(&Header::default(), &claims, &symmetric_key).unwrap(),
         // The header is `{"alg":"none"}`.
         format!("eyJhbGciOiJub25lIn0.{}.", token.split('.').nth(1).unwrap()),
+        format!("{other_signed_part}.{cached_signature}"),
         token[..token.len() - 4].to_owned(),
     ] {
         assert_eq!(
