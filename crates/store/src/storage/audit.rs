@@ -152,3 +152,54 @@ impl State {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_api::{Approval, ApprovalAction};
+
+    use super::*;
+    use crate::codec::decode;
+
+    #[test]
+    fn stored_audit_and_approval_rows_decode() {
+        let row = [
+            &b"\x01\x0e\x02\x01a\x04read\x01\x01c\x01\x01r\x01\x01ABCDEFGH"[..],
+            &[1; 32],
+            &[2; 32],
+        ]
+        .concat();
+        let expected = AuditEntry {
+            sequence: 5,
+            time: Timestamp::from_millisecond(7).ok(),
+            node: 2,
+            caller: "a".into(),
+            action: "read".into(),
+            detail: Some("c".into()),
+            reason: Some("r".into()),
+            report_count: 1,
+            report_tags: "4142434445464748".into(),
+            previous_hash: AuditHash([1; 32]),
+            hash: AuditHash([2; 32]),
+        };
+        assert_eq!(decode::<AuditRow>(&row).unwrap().to_entry(5), expected);
+
+        let row = [
+            &b"\x03\x40"[..],
+            &b"01".repeat(32),
+            b"\x05\x40",
+            &b"02".repeat(32),
+        ]
+        .concat();
+        let bounds: Bounds = decode(&row).unwrap();
+        assert_eq!(
+            (bounds.pruned.sequence, bounds.head),
+            (3, expected.get_position())
+        );
+
+        let approvals: Vec<Approval> =
+            decode(b"\x01\x01a\x02\x01\x01t\x141970-01-01T00:00:07Z\x01b").unwrap();
+        let Approval { grant, approver } = &approvals[0];
+        assert!(grant.has_subject("a", ApprovalAction::AdminToken, Some("t")));
+        assert_eq!((grant.expires_at.as_second(), &**approver), (7, "b"));
+    }
+}

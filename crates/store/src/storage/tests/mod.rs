@@ -2,6 +2,7 @@
 
 mod amendments;
 mod apply_batches;
+mod audit;
 mod coming_days;
 mod disk_faults;
 mod disputes;
