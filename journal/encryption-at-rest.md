@@ -36,6 +36,12 @@ After the loss of a site, such a member could not read its backups. So the first
 The command has only a URL and a token, so a node derives the key of each file for it. The price: a restore at another member needs `--keys` or `--plaintext`.
 The `age` format was considered. Its crate was not tried; the chunk layout is the same STREAM construction.
 
+## An upgrade from release 0.5.0
+
+A cluster of that release imported 600,000 identifiers, retracted a report and compacted. One node was then killed twice during its conversion. Afterwards the export was
+identical, a search and verdicts were right, the earlier backup restored, and `grep` found the sampled card numbers in no file of the three nodes; before, in nine.
+A directory of the unreleased version 4 from before the encryption does not open: it counts as corrupt.
+
 ## Tests of erasure
 
 A search of the files finds nothing once they are encrypted, with or without erasure. Those tests are now unit tests, in which one reserved key leaves values in plaintext.

@@ -42,6 +42,8 @@ at about 220,000 identifiers/s on this machine. The two overlap only between lar
 The next step is to collect large transactions for a second or two, and ingest them as one sorted table. That skips the journal and the memtable, but `records` and `changes` would no longer be written atomically,
 and every scan would force a flush. Nothing was run above 25 million; at 330 million the Bloom filters exceed the 32 MiB cache sixfold.
 
+Not built either: snapshots that resume, saves during the disk replacement of a group of three, erasure without a rewrite of the store, and `backup --follow`.
+
 ## Proofs instead of trust
 
 A restore could have sent bare tokens, with the OPRF key's name in the header. But a restore normalizes each identifier again, and a device may then get another form, whose token differs.
