@@ -54,14 +54,15 @@ def test_configure_replaces_scorer_and_its_subtables(tmp_path):
 @pytest.mark.parametrize(
     ("data", "log", "message_count"),
     [
-        (OWN_SUBJECT, "", 0),
-        (f"{OWN_SUBJECT} {compute_marker(1)}", "", 1),
-        (OWN_SUBJECT, OWN_SUBJECT, 1),
-        ("", "", 1),
-        (OWN_SUBJECT, None, 1),
+        ("ciphertext", "", 0),
+        (OWN_SUBJECT, "", 1),
+        (compute_marker(1), "", 1),
+        ("ciphertext", OWN_SUBJECT, 1),
+        (None, "", 1),
+        ("ciphertext", None, 1),
     ],
 )
-def test_scan_expects_only_own_identifiers_on_disk(tmp_path, data, log, message_count):
+def test_scan_expects_no_identifier_on_disk(tmp_path, data, log, message_count):
     node = Node("m00-0", 0, "host", "url", "token", tmp_path / "data", ())
     cluster = Cluster(tmp_path, [[node]], [], None)
     for path, text in ((node.data_directory / "file", data), (cluster.get_log_path(node), log)):

@@ -1,4 +1,4 @@
-"""Searches nodes' files for other organizations' plaintext identifiers (P3) and erased ones."""
+"""Searches nodes' files for plaintext identifiers (P3). Stores encrypt even their own."""
 
 import hashlib
 from pathlib import Path
@@ -6,8 +6,6 @@ from pathlib import Path
 from .cluster import Cluster, Node
 
 MAX_MEMBER_COUNT = 18
-# Part of every identifier whose only report is retracted.
-ERASED_MARKER = "QZJXWKVYHGNM"
 
 
 def compute_marker(member: int) -> str:
@@ -33,21 +31,15 @@ def find_owners(path: Path) -> set[int]:
 
 
 def scan_node(cluster: Cluster, node: Node) -> list[str]:
-    """Returns a message for each leak. Logs may hold no identifier, not even the node's own."""
+    """Returns a message for each leak. No file may hold an identifier, not even the node's own."""
     messages = []
     if not cluster.get_log_path(node).exists():
         messages.append(f"the scan is inconclusive: {cluster.get_log_path(node)} is missing")
     if owners := find_owners(cluster.get_log_path(node)):
         messages.append(f"the log of {node.name} holds identifiers of members {owners}")
     paths = [path for path in node.data_directory.rglob("*") if path.is_file()]
-    owners = set().union(*map(find_owners, paths))
-    if others := owners - {node.member}:
-        messages.append(f"{node.data_directory} holds identifiers of members {others}")
-    if node.member is not None and node.member not in owners:
-        messages.append(f"the scan is inconclusive: {node.name} lacks its own identifiers")
-    messages += [
-        f"{path} holds a retracted identifier after the compaction"
-        for path in paths
-        if ERASED_MARKER.encode() in read_file(path)
-    ]
+    if not paths:
+        messages.append(f"the scan is inconclusive: {node.data_directory} has no file")
+    if owners := set().union(*map(find_owners, paths)):
+        messages.append(f"{node.data_directory} holds identifiers of members {owners}")
     return messages

@@ -21,7 +21,7 @@ from .history import NO_RESPONSE, PAYMENT_PREFIX, SKEWED_ID_SUFFIX, Content, Exc
 from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
 from .recorder import Recorder
 from .report_model import SAVED_OUTCOMES, VISIBILITY_S
-from .scan import ERASED_MARKER, compute_marker
+from .scan import compute_marker
 
 MAX_QUERY_IDENTIFIERS = 8
 RETRY_DELAY_S = 1.0
@@ -72,8 +72,8 @@ class Workload:
     def _create_name(self, kind: str) -> str:
         return f"{self._setup.run_id}-{kind}-{next(self._serial_numbers)}"
 
-    def _create_subject(self, member: int, suffix: str = "") -> str:
-        self.subjects.append(self._create_name(f"m{member:02}-{compute_marker(member)}{suffix}"))
+    def _create_subject(self, member: int) -> str:
+        self.subjects.append(self._create_name(f"m{member:02}-{compute_marker(member)}"))
         return self.subjects[-1]
 
     def _spawn_task(self, coroutine: Coroutine[Any, Any, Any]) -> None:
@@ -126,7 +126,7 @@ class Workload:
         recorder, report_id = self._recorder, self._create_name("r")
         # `kept` is a suspect of every revision, and `erased` only until the first amendment.
         kept, moved = self._create_subject(member), self._create_subject(member)
-        erased = self._create_subject(member, ERASED_MARKER)
+        erased = self._create_subject(member)
         operations: list[Operation] = []
 
         async def write_content(send: Callable[..., Any], content: Content) -> Exchange | None:
@@ -215,8 +215,7 @@ class Workload:
             await self._run_save_case(member, case)
 
     async def _run_save_case(self, member: int, case: str) -> None:
-        suffix = ERASED_MARKER if case in ("retract", "overtake") else ""
-        subject, report_id = self._create_subject(member, suffix), self._create_name("r")
+        subject, report_id = self._create_subject(member), self._create_name("r")
         save = partial(self._save_report, member, report_id, subject)
         retract = partial(self._retract_report, member, report_id, subject)
         if case == "race":
