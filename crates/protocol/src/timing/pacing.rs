@@ -15,7 +15,7 @@ const MIN_QUERIES_PER_SLOT: u64 = 4;
 /// The percentage of the cores that other processes use, from which a node shares its machine with other nodes.
 const SHARED_CONTENTION_PERCENT: f64 = 25.0;
 /// The part of `min_rotation_rate` from which slots pay on such a machine, where all nodes' CPU time adds up.
-const SHARED_ROTATION_FRACTION: f64 = 2.0 / 15.0;
+const SHARED_ROTATION_FRACTION: f64 = 0.16;
 /// A rotation ends only once its conditions are missed by this factor.
 const ROTATION_HYSTERESIS: f64 = 1.25;
 /// The spare time that slots leave for the opening's margin and for hedges.
@@ -288,9 +288,10 @@ mod tests {
             (40, 150_000, 0, [true, true]),
             (400, 2_000, 0, [true, true]),
             (40, 12_000, 90, [false, false]),
-            (40, 17_000, 90, [false, true]),
-            (40, 21_000, 40, [true, true]),
-            (40, 21_000, 22, [false, true]),
+            (40, 17_000, 90, [false, false]),
+            (40, 21_000, 90, [false, true]),
+            (40, 25_000, 40, [true, true]),
+            (40, 25_000, 22, [false, true]),
         ] {
             let mut pacing = Pacing::new(&Tuning::default());
             pacing.observe_waits(ThreadWaits {
