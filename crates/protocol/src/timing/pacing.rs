@@ -26,6 +26,8 @@ const SCARCE_CORE_WAITS: [Micros; 2] = [100, 300];
 /// The same for the percentage of the cores that other processes use. With many cores, waits only grow
 /// at about 80%, when queries already miss their deadline (journal/scarce-cores.md).
 const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [45, 70];
+/// The same for a member node whose queries wait for slots.
+const SATURATED_CONTENTION_PERCENTS: [u64; 2] = [62, 78];
 /// The spare time that no interval may use.
 const RESERVED_TIME: Micros = 2 * MIN_MARGIN;
 
@@ -91,8 +93,8 @@ pub struct ThreadWaits {
 pub struct Pacing {
     /// The node's current path times.
     pub path: PathTimes,
-    /// Whether this member node's queries wait for slots.
-    pub has_slots: bool,
+    /// The length of the slots for which this member node's queries wait, or 0.
+    pub slot_length: Micros,
     configured_interval: Micros,
     min_tick_rate: u64,
     min_rotation_rate: f64,
@@ -106,7 +108,7 @@ impl Pacing {
         Self {
             path: PathTimes::default(),
             waits: ThreadWaits::default(),
-            has_slots: false,
+            slot_length: 0,
             min_tick_rate: tuning.min_tick_rate.into(),
             min_rotation_rate: tuning.min_rotation_rate.into(),
             configured_interval: Micros::from(tuning.batch_interval_ms) * MILLISECOND,
@@ -163,9 +165,14 @@ impl Pacing {
 
     /// Returns the time between two steps of a busy member node.
     pub fn get_member_interval(&self) -> Micros {
-        let growth = (2 * self.get_wait_growth()).max(3 * self.get_contention_growth());
-        // In a rotation the inputs come in a few bursts for each slot, so longer steps add latency and save little.
-        let growth = if self.has_slots { growth / 4 } else { growth };
+        let mut contention_growth = self.get_contention_growth();
+        if self.slot_length > 0 {
+            // Slots take spare time and save CPU time, so long steps pay only near saturation.
+            let percent = self.waits.contention_percent;
+            let late_growth = self.interpolate_growth(percent, SATURATED_CONTENTION_PERCENTS);
+            contention_growth = late_growth.max(contention_growth / 4);
+        }
+        let growth = (2 * self.get_wait_growth()).max(3 * contention_growth);
         (self.get_base_interval() + growth) / 8
     }
 
@@ -272,6 +279,20 @@ mod tests {
             intervals,
             [[1_000, 500, 4_000], [2_200, 700, 3_200], longest, longest]
         );
+    }
+
+    #[test]
+    fn steps_in_a_rotation_reach_their_full_length_only_near_saturation() {
+        let intervals = [45, 65, 78].map(|contention_percent| {
+            let mut pacing = Pacing::new(&Tuning::default());
+            pacing.slot_length = 8 * MILLISECOND;
+            pacing.observe_waits(ThreadWaits {
+                contention_percent,
+                ..ThreadWaits::default()
+            });
+            pacing.get_member_interval()
+        });
+        assert_eq!(intervals, [1_000, 1_600, 4_000]);
     }
 
     #[test]
