@@ -15,7 +15,7 @@ const MIN_QUERIES_PER_SLOT: u64 = 4;
 /// The percentage of the cores that other processes use, from which a node shares its machine with other nodes.
 const SHARED_CONTENTION_PERCENT: f64 = 25.0;
 /// The part of `min_rotation_rate` from which slots pay on such a machine, where all nodes' CPU time adds up.
-const SHARED_ROTATION_FRACTION: f64 = 0.16;
+const SHARED_ROTATION_FRACTION: f64 = 0.44;
 /// A rotation ends only once its conditions are missed by this factor.
 const ROTATION_HYSTERESIS: f64 = 1.25;
 /// The spare time that slots leave for the opening's margin and for hedges.
@@ -305,8 +305,8 @@ mod tests {
     #[test]
     fn slots_start_with_the_rate_the_members_or_shared_cores_and_end_later() {
         for (member_count, query_rate, contention_percent, expected) in [
-            (40, 60_000, 0, [false, false]),
-            (40, 150_000, 0, [true, true]),
+            (40, 40_000, 0, [false, false]),
+            (40, 55_000, 0, [true, true]),
             (400, 2_000, 0, [true, true]),
             (40, 12_000, 90, [false, false]),
             (40, 17_000, 90, [false, false]),
