@@ -1,8 +1,6 @@
 # Taking work off an aggregator's step thread
 
-The code that is not in the product yet is in [aggregator-threads.patch](patches/aggregator-threads.patch).
-
-**State: built, not merged, and no gain in rate is shown.** The step threads take 7 to 10% less time, and the aggregators 3 to 8% more in all.
+**State: in the product, except for parallel share jobs.** Those remain in `journal/patches/aggregator-threads.patch` of commit 0148ec5d. No gain in rate is shown with 40 members.
 
 ## Problem
 
@@ -63,16 +61,15 @@ The simulator's `noisy` load, as mean verdict fractions. It now charges for deco
 - A batch first waited for its decoding jobs until the cut-off, and the median was measured only every millisecond. The last commit changes both, and recovers most of the loss above. Which of the two mattered is unknown.
 - Link threads relieve the step little with 40 members. Probably few turns reach 40 operations; that was not counted. Received bytes do not count towards a turn's size.
 
-## Tests
+## With hundreds of members
 
-- First three commits: the protocol crate, and the simulator's `traces`, `schedules` and `slow_nodes` pass. In `timing`, `noisy_machines_cause_no_harmful_takeover_at_the_peak` **fails**, and was not rerun later.
-- Four commits: the transport's tests pass. Five: the protocol's unit tests and end-to-end `verdicts::`. Six: Clippy and `traces`.
-- Nothing was compiled after the last rebase, onto the driver with typed inputs. Its one conflict was the call of `flush_frames`.
-- **No test reaches the threshold for parallel share jobs.** Only their wait for the sync has a unit test. The simulator's `load` tests were not run.
+[many-members.md](many-members.md) has one run without each part. With 200 members at 12,000/s, 0.78 of the verdicts were complete: 0.72 without link threads, and 0.68 without decoding jobs.
+CPU time was the same within 1%. Two runs of one variant differed by as much, so neither gain is certain. The running sums, the timers and an `Outbox` that visits only links with messages were not measured by themselves.
 
-## What remains
+Parallel share jobs were dropped. Shares are computed while the disk syncs, and the vote threads, with the link threads, used 0.1 to 0.2 cores of each aggregator in those workloads.
 
-1. Run all simulator tests, once more with `PAIRS_PER_JOB = 1`, and add a trace with a large vote. Let the privacy model check `apply_differences` directly.
-2. Measure each commit alone on a quiet machine, and link threads on separate machines. Drop those if they gain nothing there: injected delays hide that a frame read by another thread waits for the next step.
-3. `Coordinator::get_timeout` still asks for a step every 0.5 ms, and `Outbox` and `measure_reach` still scan all links.
-4. Not started: one proposal with exceptions, fewer bytes, the decision log, and the cause of incomplete verdicts. By reading, a batch splits mainly because its cut-offs span 50 ms and close in groups of 4 ms. Count the causes under the rotation before changing the format.
+## Open
+
+- In the simulator's `coordinator-isolated` load (scale 4, seeds 0 to 39), 185 queries were lost before these changes and those of many-members.md, and 222 after. The cause is not traced, and may be chance.
+  The test's eight seeds gave 300 and 250 on two earlier bases, which fails its limit, and pass on the one that was merged.
+- Link threads were not measured by themselves on separate machines. Injected delays spread a batch's writes over many turns, which hides both their gain and their cost.

@@ -35,6 +35,6 @@ Two rounds. At 17,000/s, a0 was paused for 2 s.
 |---|---|---|---|---|
 | [backup-claims.patch](patches/backup-claims.patch) | 2.6, 3.5 | .9929, .9668 | .9424, .9889 | 528, 524 |
 | 0.5.0 | 3.4, 2.9 | .9716, .9704 | .9835, .9956 | 457, 456 |
-| [aggregator-threads.patch](patches/aggregator-threads.patch) | 5.1, 2.2 | .9892, .9955 | .9824, .9613 | 513, 503 |
+| [aggregator threads](aggregator-parallelism.md) | 5.1, 2.2 | .9892, .9955 | .9824, .9613 | 513, 503 |
 
 Neither patch beat the release at 50,000/s. Seconds without the pause lost hundreds of queries, so machines this noisy cannot test a target of 15 for a failure.

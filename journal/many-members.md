@@ -1,0 +1,82 @@
+# Incomplete verdicts with hundreds of members
+
+## Problem
+
+With 400 members of one node each, at least a quarter of the verdicts omitted a member at any rate, and a batch split into up to 6.4 proposals.
+
+## Causes
+
+A temporary log line at each proposal gave the state of every missing member's cover. Simulator (`400-members`, scale 4, 2,000 queries/s, slots of 25 ms, one seed of 4 s):
+
+| at the cut-off, a member had | fraction of queries |
+|---|---|
+| a cover that started after its own request was late, and had no words yet | 0.294 |
+| no cover, since it was not late yet | 0.021 |
+| a cover that went out with the batch, and a late holder | 0.019 |
+| a cover confirmed only by the querier | 0.003 |
+
+Real processes gave 0.49, 0.08, 0.09 and 0.002. So **new stalls** are the cause. Members stall for 2% of the time, which at this size is 18 new stalls a second. Each coordinator
+learns of one only from its own late request, and in a rotation it sends a batch every five slots. Nearly every batch therefore needs two rounds: a round trip, the timeout, and then a cover.
+That takes 65 ± 10 ms, and a query has about 85 ± 10. Every 7 ms more halves the incomplete verdicts.
+
+**Splitting is an effect, not a cause.** A batch splits only where cut-offs pass while it waits. It gave 4.65 proposals at 0.48 complete, and 1.67 at 0.96. One proposal for each batch would have to
+close all queries at the first cut-off, or lose some, so the format is unchanged.
+
+## Options
+
+Simulator, as above. The rows with stall reports ran for 5 s, with the decoding jobs. **One seed each**, which holds about 80 stalls, so differences under 0.02 are noise.
+
+| variant | complete | kB per query |
+|---|---|---|
+| slots of 25 ms, margin at the quantile of 1 in 400 | 0.687 | 72 |
+| margin at 1 in 40 | 0.841 | 83 |
+| slots of 12 ms | 0.833 | 71 |
+| both, and late submissions wait at most a slot | 0.945 | 83 |
+| that, with 1 in 20 and a least margin of 4 ms | 0.963 | 100 |
+| no slots, a batch every 16 ms, 1 in 40 (twice the frames; one coordinator took 72%) | 0.993 | 96 |
+| slots of 14 ms, 1 in 40 | 0.931 | 82 |
+| **and stall reports after twice the margin** | 0.956 | 85 |
+| reports after 1.5 margins, or after one | 0.953, 0.954 | 88, 103 |
+
+Real processes on 24 cores of a shared machine, for 4 s, **one run each** unless several are listed. The build had no link-time optimization and no stall reports. No run had a violation.
+
+| 400 members, 2,000/s | verdicts | complete | CPU, µs |
+|---|---|---|---|
+| slots of 25 ms, 1 in 400 | .994 | .48 | 5,490 |
+| 1 in 40 | .991 | .82 | 5,300 |
+| slots of 14 ms | 1, .985 | .87, .83 | 5,500, 6,000 |
+| slots of 12 ms, with decoding jobs and link threads | .994, 1 | .87, .84 | 6,320, 6,130 |
+| that, without link threads | .987 | .81 | 6,460 |
+| slots of 8 ms | 1 | .83 | 7,040 |
+| slots of 12 ms, and a margin of 19 ms for the opening instead of at least 27 | .9998 | .96 | 6,200 |
+
+| 200 members, 12,000/s, slots of 12 ms | verdicts | complete | CPU, µs |
+|---|---|---|---|
+| with decoding jobs and link threads (the first run's generator lagged by 149 ms) | .757, .997 | .72, .78 | 1,110, 1,200 |
+| without link threads | .991 | .72 | 1,210 |
+| without decoding jobs | .991 | .68 | 1,200 |
+
+The hedge budget's burst of 1 MB paid for two covers of a batch with 690 tokens, by calculation. All real runs above had 5 to 10 MB, so that change has no measurement of its own.
+
+With all changes, a release build and default settings, consecutive runs of 4 s on one cluster, with 400,000 identifiers:
+
+| | verdicts | complete | CPU, µs |
+|---|---|---|---|
+| 400 members, 2,000/s | .9962, .9985, .9979 | .92, .89, .92 | 6,280, 6,420, 6,250 |
+| 200 members, 12,000/s (the first run's generator lagged by 23 ms) | .812, .9928, .9959, .9970 | .79, .93, .96, .96 | 1,320, 1,250, 1,230, 1,270 |
+
+On separate machines, with all changes, one run each gave .9715 verdicts and .62 complete at 2,000/s, where the code before them gave .32 verdicts, and .83 verdicts at 6,000/s.
+The step threads were still saturated there, and took 20% of a core while idle. **The targets of 99.9% and 95% are not shown** for default settings.
+
+## Decision
+
+The quantile is 1 in 40 at any size, the burst grows with the members, and heartbeats report new stalls. Slots grow with the fourth root of the members ([rotation.md](rotation.md)),
+and the opening's margin is now learned from every opening.
+
+## Wrong guesses, and what is not built
+
+- The first profiles blamed masks and cover decoding. That build had 64 codegen units without inlining between them, and got almost no verdicts at 2,000/s with the same code.
+- Sending a batch to the farthest members first, and earlier hedges for far members only, would gain about 2 ms each by calculation. Neither was built.
+- Idle publishing takes 10% of all CPU time with 400 members, and 14% of the aggregators'. It is on its own thread, so it was left.
+- An aggregator's step thread is half busy in both workloads, with a flat profile: a third is the kernel. It still steps every 0.5 ms, and scans all members for each heartbeat.
+- A peer's false stall reports can make a coordinator cover one member, plus one in 32, within its hedge budget. Those members are still asked.
