@@ -79,10 +79,21 @@ Runs in which builds took the measured cores, so that nearly all queries were lo
 | | the same with steps of 1 ms | 411, 417 | 6.5 | 164, 163 | .938, .806 | .65, .66 |
 | | slots of 8 ms, aggregators' steps of 0.5 ms, no frame interval | 385, 410 | 6.3, 6.5 | 150, 156 | .998, .995 | .90, .86 |
 
-Ticks save 2 to 9% of the CPU time, and slots with ticks 9 to 16%. **No rate from 24,000/s on was 95% complete with slots.** The last row is the best lead, and was not repeated.
+Ticks save 2 to 9% of the CPU time, and slots with ticks 9 to 16%. **No rate from 24,000/s on was 95% complete with slots.** The last row's gain did not recur in four pairs at 41,000/s.
 
-**Wrong guess: short steps suit a rotation at any load.** They win 8 ms for 4% of the CPU time while cores are idle. Near saturation they lose: on 32 cores without IFMA, release builds gave .71 to .74 verdicts at 46,000/s,
-against .95 to .99 for 0.5.0. That build had other changes too. Steps now reach their full length as other processes' use goes from 62 to 78%, and admission no longer counts the waits for a tick and a slot as a queue.
+**Wrong guess: the saving of slots raises the highest rate of one machine.** On 32 cores without IFMA, in release builds, ticks alone won each of three rounds. The first round had stolen time.
+
+| verdicts | 38,000/s | 46,000/s |
+|---|---|---|
+| slots | .46, .72, .992 | .57, .72, .68 |
+| no slots, ticks from 40,000/s | .78, .90, .984 | .68, .76, .74 |
+| **no slots, ticks from 20,000/s** | .89, .990, .9999 | .73, .75, .88 |
+| 0.5.0, in an earlier series | .992 to .999 | .95 to .99 |
+
+So **0.5.0 is still faster near saturation** on that machine, and the cause is unknown. These builds had other changes too.
+
+**Wrong guess: the short steps of a rotation cause its losses.** Steps of 4 ms near saturation saved 4 to 10% of the CPU time at 46,000/s, but gave .83 and .88 verdicts against .82 and .88, and were .35 and .29 complete against .43 and .61.
+That change was reverted. Admission no longer counts the waits for a tick and a slot as a queue, which was not measured by itself on real processes.
 
 Three smaller changes were measured only together, as 151 against 146 ms of p50 at 36,000/s: no margin of 2 ms for a submission's arrival, the 75th percentile of hops 1 and 2, and a grace time of at most 1 ms.
 The first two were kept. A slot's length no longer grows with the rate, and a group that fills an OPRF request leaves at once.
@@ -122,5 +133,5 @@ A profile with call stacks at 36,000/s gave members' step threads 258 µs for ea
 
 ## Decision
 
-Slots start at 55,000 queries/s with 40 members, at 24,200 where nodes share their cores, and sooner with the cube of the members. They end at four fifths of that, which is above the ordinary peak.
-Without slots, ticks start at 40,000/s. `tuning.min_rotation_rate` and `tuning.min_tick_rate` force either on or off. Several committees with slots were not measured.
+Ticks start at 40,000 queries/s, and slots at 55,000 with 40 members, or sooner with the cube of the members. Where nodes share their cores, ticks start at half of that rate and slots at three times it.
+Slots end at four fifths of their rate. `tuning.min_rotation_rate` and `tuning.min_tick_rate` force either on or off. Several committees with slots were not measured.

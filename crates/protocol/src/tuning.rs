@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// The time between two batches of a busy coordinator. The intervals of steps and frames are fractions of it.
     pub batch_interval_ms: u32,
-    /// The queries per second of a committee from which its busy gateways group their queries by ticks.
+    /// The queries per second of a committee from which its busy gateways group their queries by ticks. It is halved
+    /// where nodes share their cores.
     pub min_tick_rate: u32,
     /// The queries per second from which a committee with 40 members sends one stream of batches. It falls with the
-    /// cube of the members, and to 44% where nodes share their cores. Slots save an eighth of the CPU time, but add
+    /// cube of the members, and triples where nodes share their cores. Slots save an eighth of the CPU time, but add
     /// 5 to 15 ms and make more verdicts incomplete while cores are idle (journal/rotation.md).
     pub min_rotation_rate: u32,
     /// The standing delay of a query's seven hops above which, if queries time out, gateways refuse part of their queries as `overloaded`.

@@ -14,8 +14,8 @@ const BASE_MEMBER_COUNT: f64 = 40.0;
 const MIN_QUERIES_PER_SLOT: u64 = 4;
 /// The percentage of the cores that other processes use, from which a node shares its machine with other nodes.
 const SHARED_CONTENTION_PERCENT: f64 = 25.0;
-/// The part of `min_rotation_rate` from which slots pay on such a machine, where all nodes' CPU time adds up.
-const SHARED_ROTATION_FRACTION: f64 = 0.44;
+/// The multiple of `min_rotation_rate` that applies on such a machine. Ticks alone hold a higher rate there.
+const SHARED_ROTATION_FACTOR: f64 = 3.0;
 /// A rotation ends only once its conditions are missed by this factor.
 const ROTATION_HYSTERESIS: f64 = 1.25;
 /// The spare time that slots leave for the opening's margin and for hedges.
@@ -26,8 +26,6 @@ const SCARCE_CORE_WAITS: [Micros; 2] = [100, 300];
 /// The same for the percentage of the cores that other processes use. With many cores, waits only grow
 /// at about 80%, when queries already miss their deadline (journal/scarce-cores.md).
 const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [45, 70];
-/// The same for a member node whose queries wait for slots.
-const SATURATED_CONTENTION_PERCENTS: [u64; 2] = [62, 78];
 /// The spare time that no interval may use.
 const RESERVED_TIME: Micros = 2 * MIN_MARGIN;
 
@@ -165,14 +163,9 @@ impl Pacing {
 
     /// Returns the time between two steps of a busy member node.
     pub fn get_member_interval(&self) -> Micros {
-        let mut contention_growth = self.get_contention_growth();
-        if self.slot_length > 0 {
-            // Slots take spare time and save CPU time, so long steps pay only near saturation.
-            let percent = self.waits.contention_percent;
-            let late_growth = self.interpolate_growth(percent, SATURATED_CONTENTION_PERCENTS);
-            contention_growth = late_growth.max(contention_growth / 4);
-        }
-        let growth = (2 * self.get_wait_growth()).max(3 * contention_growth);
+        // Slots already take spare time, and their inputs come in a few bursts, so longer steps save little.
+        let divisor = if self.slot_length > 0 { 4 } else { 1 };
+        let growth = (2 * self.get_wait_growth()).max(3 * self.get_contention_growth() / divisor);
         (self.get_base_interval() + growth) / 8
     }
 
@@ -190,9 +183,11 @@ impl Pacing {
     }
 
     /// Returns [`Status::tick_interval`](crate::message::Status::tick_interval) for a committee with `query_rate`
-    /// queries per second: 0 up to `min_tick_rate`, and the base interval from twice that.
+    /// queries per second: 0 up to `min_tick_rate`, and the base interval from twice that. Both rates are
+    /// halved on shared cores, where all nodes' CPU time adds up.
     pub fn get_tick_interval(&self, query_rate: u64) -> u16 {
-        let min_rate = self.min_tick_rate.max(1);
+        let is_shared = self.waits.contention_percent as f64 >= SHARED_CONTENTION_PERCENT;
+        let min_rate = (self.min_tick_rate / if is_shared { 2 } else { 1 }).max(1);
         let interval = self.interpolate_growth(query_rate, [min_rate, 2 * min_rate]);
         interval.try_into().unwrap_or(u16::MAX)
     }
@@ -211,8 +206,8 @@ impl Pacing {
         let member_factor = (member_count as f64 / BASE_MEMBER_COUNT).max(1.0);
         let tolerance = if has_slots { ROTATION_HYSTERESIS } else { 1.0 };
         let mut min_rate = self.min_rotation_rate / member_factor.powi(3);
-        if tolerance * self.waits.contention_percent as f64 >= SHARED_CONTENTION_PERCENT {
-            min_rate *= SHARED_ROTATION_FRACTION;
+        if self.waits.contention_percent as f64 >= tolerance * SHARED_CONTENTION_PERCENT {
+            min_rate *= SHARED_ROTATION_FACTOR;
         }
         if tolerance * (query_rate as f64) < min_rate {
             return None;
@@ -282,7 +277,7 @@ mod tests {
     }
 
     #[test]
-    fn steps_in_a_rotation_reach_their_full_length_only_near_saturation() {
+    fn steps_in_a_rotation_grow_a_quarter_as_much_with_other_processes() {
         let intervals = [45, 65, 78].map(|contention_percent| {
             let mut pacing = Pacing::new(&Tuning::default());
             pacing.slot_length = 8 * MILLISECOND;
@@ -292,27 +287,31 @@ mod tests {
             });
             pacing.get_member_interval()
         });
-        assert_eq!(intervals, [1_000, 1_600, 4_000]);
+        assert_eq!(intervals, [1_000, 1_600, 1_750]);
     }
 
     #[test]
     fn ticks_start_above_the_ordinary_peak_and_grow_to_the_base_interval() {
-        let pacing = Pacing::new(&Tuning::default());
+        let mut pacing = Pacing::new(&Tuning::default());
         let intervals = [17_000, 40_000, 60_000, 90_000].map(|rate| pacing.get_tick_interval(rate));
         assert_eq!(intervals, [0, 0, 4_000, 8_000]);
+        pacing.observe_waits(ThreadWaits {
+            contention_percent: 40,
+            ..ThreadWaits::default()
+        });
+        let intervals = [17_000, 30_000, 40_000].map(|rate| pacing.get_tick_interval(rate));
+        assert_eq!(intervals, [0, 4_000, 8_000], "on shared cores");
     }
 
     #[test]
-    fn slots_start_with_the_rate_the_members_or_shared_cores_and_end_later() {
+    fn slots_start_with_the_rate_and_the_members_and_end_later() {
         for (member_count, query_rate, contention_percent, expected) in [
             (40, 40_000, 0, [false, false]),
+            (40, 50_000, 0, [false, true]),
             (40, 55_000, 0, [true, true]),
-            (400, 2_000, 0, [true, true]),
-            (40, 12_000, 90, [false, false]),
-            (40, 17_000, 90, [false, false]),
-            (40, 21_000, 90, [false, true]),
-            (40, 25_000, 40, [true, true]),
-            (40, 25_000, 22, [false, true]),
+            (40, 60_000, 28, [false, true]),
+            (40, 60_000, 70, [false, false]),
+            (200, 2_000, 70, [true, true]),
         ] {
             let mut pacing = Pacing::new(&Tuning::default());
             pacing.observe_waits(ThreadWaits {
