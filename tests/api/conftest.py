@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import select
 import signal
 import subprocess
 
@@ -74,9 +75,10 @@ def restart_node(cluster):
             return requests.get(f"{node.url}/readyz", verify=ca_file, timeout=30).ok
 
     def restart(node, ca_file=None):
-        os.kill(node.pid, signal.SIGTERM)
-        # A process that has exited has no executable, even before its parent has waited for it.
-        wait_until(lambda: not os.path.exists(f"/proc/{node.pid}/exe"))
+        # A pidfd is readable once every thread has exited, which releases the directory's lock.
+        with open(os.pidfd_open(node.pid), "rb") as process_handle:
+            os.kill(node.pid, signal.SIGTERM)
+            wait_until(lambda: select.select([process_handle], [], [], 0)[0])
         processes.append(subprocess.Popen(node.command))
         node.pid = processes[-1].pid
         wait_until(lambda: is_ready(node, ca_file))

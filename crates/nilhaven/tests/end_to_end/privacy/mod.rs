@@ -276,7 +276,9 @@ fn planted_identifiers_their_hashes_and_tokens_stay_in_their_organization() {
     }
 
     // The positive control: the same search finds the report within its own member.
-    let sources = ["/v1/reports", "disk", "frames"].into_iter();
+    // Its disk has no plaintext identifier, and has the token only once the index is flushed.
+    findings.remove(&("m02".to_owned(), "disk", "m02", "token"));
+    let sources = ["/v1/reports", "frames"].into_iter();
     let expected: BTreeSet<_> = sources
         .flat_map(|source| {
             ["identifier", "token"].map(|kind| ("m02".to_owned(), source, "m02", kind))
