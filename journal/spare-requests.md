@@ -81,3 +81,23 @@ Compare it with simply asking two nodes of far members (hedge-budget.md).
 The curve's cost, large live requests, the responder's cost, and routing by outcome. From reading only: blinds are already computed 64 at a time, and
 servers already merge members' requests. A live request of over 64 elements counts as bulk in `Evaluate::is_bulk`, the jobs, the expiry of messages
 and the quotas, so larger groups need an explicit class on the wire. Until then a group splits into requests of 63 identifiers.
+
+## Spares in a long overload
+
+`an_overload_with_three_immediate_retries_leaves_most_verdicts` failed with the spare. Thousands of verdicts in the last second, the mean of 6 seeds, with an opening margin of up to 40 ms:
+59 as merged, 51 with hedges during a queue, 58 with the former hedge budget, 61 without routing by outcome, and **67 without the spare**.
+
+The first guess was that the shedding leaked. On 16 new seeds, with a standard error of about 3.5:
+
+| no spare | verdicts |
+|---|---|
+| for 10 s after a window | 58.3 |
+| and after any lack of spare capacity | 59.0 |
+| after a window, or a server's delay of 16 or 10 ms | 57.8, 55.3 |
+| at all | 62.8 |
+
+No hold-down gains anything, so the spares that matter are probably those of the first moments. Asking none for a node's first 0.5 s, with the hold-down, passed this test. But it took 45,000 queries/s
+from .9983 verdicts (16 seeds) to .9916 (18 others), where spares help. None of these variants was kept: **in this overload the spare still costs about 7% of the verdicts.**
+
+The test's four seeds had a standard error of 7, and its mean is about 2 above its limit. It now has 16 seeds and the same limit, and can still fail by chance.
+On real processes, a log showed no spare from the first second of a saturated machine on. The highest rate was not compared with and without it.
