@@ -99,5 +99,5 @@ The first guess was that the shedding leaked. On 16 new seeds, with a standard e
 No hold-down gains anything, so the spares that matter are probably those of the first moments. Asking none for a node's first 0.5 s, with the hold-down, passed this test. But it took 45,000 queries/s
 from .9983 verdicts (16 seeds) to .9916 (18 others), where spares help. None of these variants was kept: **in this overload the spare still costs about 7% of the verdicts.**
 
-The test's four seeds had a standard error of 7, and its mean is about 2 above its limit. It now has 16 seeds and the same limit, and can still fail by chance.
+The test's four seeds had a standard error of 7. It now has 16 seeds and the same limit, **and fails:** 52.3 against 56.1, with or without a hold-down after a window. The code before the spare did not run on those seeds.
 On real processes, a log showed no spare from the first second of a saturated machine on. The highest rate was not compared with and without it.
