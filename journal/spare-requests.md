@@ -101,3 +101,4 @@ from .9983 verdicts (16 seeds) to .9916 (18 others), where spares help. None of 
 
 The test's four seeds had a standard error of 7. It now has 16 seeds and the same limit, **and fails:** 52.3 against 56.1, with or without a hold-down after a window. The code before the spare did not run on those seeds.
 On real processes, a log showed no spare from the first second of a saturated machine on. The highest rate was not compared with and without it.
+With the spare switched off altogether, this test passes on its 16 seeds, and `a_high_load_does_not_congest_the_network` fails instead (.99347 verdicts, recall .9880). The spare was kept.
