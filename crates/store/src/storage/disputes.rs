@@ -7,6 +7,7 @@
 //! | `wr`, notice ID | [`Receipt`], for every dispute in the consortium |
 //! | `wu`, notice ID | the token of a flagged receipt whose reports have not been found yet |
 //! | `wm`, notice ID | [`MatchedDispute`] |
+//! | `ws`, report ID | [`SharedSuspension`] |
 
 use std::collections::BTreeSet;
 use std::io;
@@ -37,6 +38,7 @@ pub(crate) enum Table {
     Receipt = b'r',
     Unresolved = b'u',
     Matched = b'm',
+    Suspended = b's',
 }
 
 impl Table {
@@ -109,6 +111,13 @@ struct Suspension {
     /// The expiry that the suspension has set. If the report has another one later, that stays.
     expires_at_ms: i64,
     former_expires_at_ms: Option<i64>,
+}
+
+/// A report's suspension, which lasts until each of the disputes that asked for it is decided.
+#[derive(Serialize, Deserialize)]
+struct SharedSuspension {
+    suspension: Suspension,
+    dispute_ids: Vec<NoticeId>,
 }
 
 /// An operation on the rows. Repeating one changes nothing.
@@ -283,28 +292,26 @@ impl Transaction<'_> {
             std::cmp::Ordering::Equal => return Ok(DisputeOutcome::Duplicate),
             std::cmp::Ordering::Greater => return Ok(DisputeOutcome::Conflict),
         }
-        let suspensions = std::mem::take(&mut dispute.suspensions);
+        let mut ended_suspensions = Vec::new();
+        for suspension in std::mem::take(&mut dispute.suspensions) {
+            ended_suspensions.extend(self.leave_suspension(NoticeId(id), &suspension.report_id)?);
+        }
         match decision {
             Decision::Suspend => {
-                let mut reports = self.list_disputed_reports(&dispute)?;
-                reports.retain(|(_, state)| *state == ReportState::Live);
-                if (reports.iter()).any(|(report, _)| report.content.confirmed_at_ms >= unix_ms) {
+                let reports = self.list_disputed_reports(&dispute)?;
+                let is_unconfirmed = |(report, state): &(StoredReport, ReportState)| {
+                    *state == ReportState::Live && report.content.confirmed_at_ms >= unix_ms
+                };
+                if reports.iter().any(is_unconfirmed) {
                     return Ok(DisputeOutcome::FutureConfirmation);
                 }
                 for (report, state) in reports {
-                    // The margin puts the expiry behind the leader's clock too.
-                    let expires_at_ms =
-                        (unix_ms - CLOCK_TOLERANCE_MS).max(report.content.confirmed_at_ms + 1);
-                    self.replace_expiry(&report, state, Some(expires_at_ms))?;
-                    dispute.suspensions.push(Suspension {
-                        report_id: report.content.report_id,
-                        expires_at_ms,
-                        former_expires_at_ms: report.content.expires_at_ms,
-                    });
+                    let suspension = self.suspend_report(NoticeId(id), &report, state, unix_ms)?;
+                    dispute.suspensions.extend(suspension);
                 }
             }
             Decision::Uphold => {
-                for suspension in suspensions {
+                for suspension in ended_suspensions {
                     self.lift_suspension(&suspension)?;
                 }
             }
@@ -339,6 +346,59 @@ impl Transaction<'_> {
     ) -> io::Result<Option<(StoredReport, ReportState)>> {
         let record = self.read_record(report_id)?;
         Ok(record.and_then(|record| Some((record.report?.into_owned(), record.state))))
+    }
+
+    /// Adds `dispute_id` to the suspension of `report`, or starts one unless it has expired otherwise.
+    fn suspend_report(
+        &mut self,
+        dispute_id: NoticeId,
+        report: &StoredReport,
+        state: ReportState,
+        unix_ms: i64,
+    ) -> io::Result<Option<Suspension>> {
+        let content = &report.content;
+        let key = content.report_id.as_bytes();
+        let mut shared = match self.read_row::<SharedSuspension>(Table::Suspended, key)? {
+            Some(shared) if content.expires_at_ms == Some(shared.suspension.expires_at_ms) => {
+                shared
+            }
+            _ if state != ReportState::Live => return Ok(None),
+            _ => {
+                // The margin puts the expiry behind the leader's clock too.
+                let expires_at_ms = (unix_ms - CLOCK_TOLERANCE_MS).max(content.confirmed_at_ms + 1);
+                self.replace_expiry(report, state, Some(expires_at_ms))?;
+                SharedSuspension {
+                    suspension: Suspension {
+                        report_id: content.report_id.clone(),
+                        expires_at_ms,
+                        former_expires_at_ms: content.expires_at_ms,
+                    },
+                    dispute_ids: Vec::new(),
+                }
+            }
+        };
+        shared.dispute_ids.push(dispute_id);
+        self.write_row(Table::Suspended, key, &shared);
+        Ok(Some(shared.suspension))
+    }
+
+    /// Removes `dispute_id` from the suspension of `report_id`, and returns that if it was the last.
+    fn leave_suspension(
+        &mut self,
+        dispute_id: NoticeId,
+        report_id: &str,
+    ) -> io::Result<Option<Suspension>> {
+        let key = report_id.as_bytes();
+        let Some(mut shared) = self.read_row::<SharedSuspension>(Table::Suspended, key)? else {
+            return Ok(None);
+        };
+        shared.dispute_ids.retain(|id| *id != dispute_id);
+        if !shared.dispute_ids.is_empty() {
+            self.write_row(Table::Suspended, key, &shared);
+            return Ok(None);
+        }
+        (self.pending_rows).insert(Table::Suspended.create_key(key), None);
+        Ok(Some(shared.suspension))
     }
 
     fn lift_suspension(&mut self, suspension: &Suspension) -> io::Result<()> {

@@ -306,3 +306,23 @@ async fn dispute_operations_and_rows_match_the_version_4_fixture() {
     assert!(receipt.ballot.unwrap().is_reviewed);
     assert_eq!(matched.decision, Some(Decision::Suspend));
 }
+
+#[tokio::test]
+async fn report_stays_suspended_until_its_last_dispute_is_upheld() {
+    for order in [[0, 1], [1, 0]] {
+        let mut machine = Machine::new().await;
+        let ids = [1, 2].map(|number| machine.receive_dispute(number));
+        for id in ids {
+            machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+        }
+        machine.decide_dispute(ids[order[0]], Decision::Uphold, NOW_MS);
+        assert!(
+            machine
+                .read_report("a")
+                .1
+                .is_some_and(|expiry_ms| expiry_ms < NOW_MS)
+        );
+        machine.decide_dispute(ids[order[1]], Decision::Uphold, NOW_MS);
+        assert_eq!(machine.read_report("a").1, EXPIRY_MS);
+    }
+}
