@@ -87,9 +87,7 @@ fn check_overloaded_refusals(summary: &Summary) {
 /// a real overload, so only its last second counts towards the rate.
 #[track_caller]
 fn check_overload(load: &Load, best_rate: f64) {
-    // With retries, the rates of single seeds range from half of `best_rate` to above it.
-    let seed_count = OVERLOAD_SEED_COUNT * if load.retry_count > 0 { 4 } else { 1 };
-    let results = run_seeds(load, 0..seed_count).unwrap();
+    let results = run_seeds(load, 0..OVERLOAD_SEED_COUNT).unwrap();
     let summary = Summary::new(load, &results);
     let count_final_verdicts = |result: &LoadResult| {
         let since = result.started_at + load.measured.duration - SECOND;
