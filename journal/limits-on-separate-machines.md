@@ -37,10 +37,38 @@ A cell has the fractions of verdicts and of complete ones, and the CPU time per 
 | the defaults, which had ticks from 40,000/s and no slots | 4 to 20 | | .9757 and .9504, .83 and .77, 426 | .7170, .55, 306 |
 
 Slots save 14 to 19% of the CPU time, and cost 13 ms at 17,000/s. Their one run at 80,000/s is far better than the others, but also had the least stolen time, and the simulator disagrees.
-On that evidence slots start at 55,000/s. No variant reached 99.9%, and neither did 0.5.0.
+On that evidence slots were set to start at 55,000/s. No variant reached 99.9%, and neither did 0.5.0.
 
 400 members got .9715 verdicts at 2,000/s, of which .62 were complete, and .83 at 6,000/s. The step threads were again at 99%.
 
 ## A failure
 
 **Question.** With the spare OPRF server and routing by outcome, how many queries does an aggregator's power loss cost at 17,000/s, against 0.5.0? Is any answer wrong after its restart?
+
+This cluster was quieter, with 1 to 9% stolen at the aggregators. One run each; the failure is a partition of the busiest aggregator, a power loss 2 s later, and a restart after 3 s more. No run had a violation.
+
+| | 8a8459df | 0.5.0 |
+|---|---|---|
+| 17,000/s: verdicts, complete, CPU µs | .99998, .9996, 986 | .99993, .9992, 843 |
+| 80,000/s, where 8a8459df had slots | .9932, .86, 345 | .9956, .99, 347 |
+| 17,000/s with the failure, 20 s: lost queries | 3,376 | 493 |
+| the same: the generators' lag at p99.9, ms | 58 | 11 |
+
+**The gain of slots at 80,000/s was the stolen time.** On quiet hosts 0.5.0 holds that rate as well, with more complete verdicts. The simulator had said so, and with slots from 55,000/s it also failed its overload test. The threshold is 150,000/s again.
+
+The failure's runs do not answer the question. The new build lost queries for 12 s, some of them before the fault, while its generators lagged too; 0.5.0 lost 474 of its 493 in the last second, long after the restart. Noise is likely but not shown,
+and a regression is not excluded. Repeat it several times in alternation, without a run at 80,000/s before it.
+
+## One machine, for comparison
+
+32 EPYC cores without IFMA, `steady.toml` for 5 s, commit 8b204ae9, three rounds. The first had up to 2.5 stolen cores.
+
+| variant | 38,000/s: verdicts | 46,000/s |
+|---|---|---|
+| slots | .46, .72, .992 | .57, .72, .68 |
+| no slots | .78, .90, .984 | .68, .76, .74 |
+| no slots, and ticks from 20,000/s (chosen) | .89, .990, .9999 | .73, .75, .88 |
+
+In the same runs, `gateway.toml` got .9978, .9936 and .9987 at 45,000/s, and .76, .87 and .96 at 60,000/s.
+
+docs/performance.md has the comparison with 0.5.0. At 38,000/s a member node takes 14% more CPU time than in that release, which no profile has explained yet. It sends a third more bytes for its covers, which is the first suspect.

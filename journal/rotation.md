@@ -133,5 +133,6 @@ A profile with call stacks at 36,000/s gave members' step threads 258 µs for ea
 
 ## Decision
 
-Ticks start at 40,000 queries/s, and slots at 55,000 with 40 members, or sooner with the cube of the members. Where nodes share their cores, ticks start at half of that rate and slots at three times it.
+Ticks start at 40,000 queries/s, and slots at 150,000 with 40 members, or sooner with the cube of the members. Where nodes share their cores, ticks start at half of their rate.
+Slots started at 55,000 for a while, on evidence that [did not hold](limits-on-separate-machines.md#a-failure).
 Slots end at four fifths of their rate. `tuning.min_rotation_rate` and `tuning.min_tick_rate` force either on or off. Several committees with slots were not measured.

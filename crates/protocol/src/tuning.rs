@@ -14,8 +14,8 @@ pub struct Tuning {
     /// where nodes share their cores.
     pub min_tick_rate: u32,
     /// The queries per second from which a committee with 40 members sends one stream of batches. It falls with the
-    /// cube of the members, and triples where nodes share their cores. Slots save an eighth of the CPU time, but add
-    /// 5 to 15 ms and make more verdicts incomplete while cores are idle (journal/rotation.md).
+    /// cube of the members. Slots save an eighth of the CPU time, but add 5 to 15 ms and make more
+    /// verdicts incomplete while cores are idle (journal/rotation.md).
     pub min_rotation_rate: u32,
     /// The standing delay of a query's seven hops above which, if queries time out, gateways refuse part of their queries as `overloaded`.
     pub max_standing_delay_ms: u32,
@@ -32,7 +32,7 @@ impl Default for Tuning {
         Self {
             batch_interval_ms: 8,
             min_tick_rate: 40_000,
-            min_rotation_rate: 55_000,
+            min_rotation_rate: 150_000,
             max_standing_delay_ms: 25,
             max_forwarding_rate: 1_000,
             coordinator_query_limit: 16_384,

@@ -14,8 +14,6 @@ const BASE_MEMBER_COUNT: f64 = 40.0;
 const MIN_QUERIES_PER_SLOT: u64 = 4;
 /// The percentage of the cores that other processes use, from which a node shares its machine with other nodes.
 const SHARED_CONTENTION_PERCENT: f64 = 25.0;
-/// The multiple of `min_rotation_rate` that applies on such a machine. Ticks alone hold a higher rate there.
-const SHARED_ROTATION_FACTOR: f64 = 3.0;
 /// A rotation ends only once its conditions are missed by this factor.
 const ROTATION_HYSTERESIS: f64 = 1.25;
 /// The spare time that slots leave for the opening's margin and for hedges.
@@ -205,10 +203,7 @@ impl Pacing {
     ) -> Option<Micros> {
         let member_factor = (member_count as f64 / BASE_MEMBER_COUNT).max(1.0);
         let tolerance = if has_slots { ROTATION_HYSTERESIS } else { 1.0 };
-        let mut min_rate = self.min_rotation_rate / member_factor.powi(3);
-        if self.waits.contention_percent as f64 >= tolerance * SHARED_CONTENTION_PERCENT {
-            min_rate *= SHARED_ROTATION_FACTOR;
-        }
+        let min_rate = self.min_rotation_rate / member_factor.powi(3);
         if tolerance * (query_rate as f64) < min_rate {
             return None;
         }
@@ -306,10 +301,9 @@ mod tests {
     #[test]
     fn slots_start_with_the_rate_and_the_members_and_end_later() {
         for (member_count, query_rate, contention_percent, expected) in [
-            (40, 40_000, 0, [false, false]),
-            (40, 50_000, 0, [false, true]),
-            (40, 55_000, 0, [true, true]),
-            (40, 60_000, 28, [false, true]),
+            (40, 80_000, 0, [false, false]),
+            (40, 140_000, 0, [false, true]),
+            (40, 150_000, 0, [true, true]),
             (40, 60_000, 70, [false, false]),
             (200, 2_000, 70, [true, true]),
         ] {
