@@ -4,8 +4,8 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import select
+import shutil
 import signal
 import subprocess
 
