@@ -4,7 +4,12 @@ use serde_json::{Value, json};
 
 use crate::harness::{Response, TestCluster, build_command, build_query, wait_until};
 
-fn open_dispute(cluster: &TestCluster, dispute_id: &str, device: &str, period_s: u32) -> Response {
+pub fn open_dispute(
+    cluster: &TestCluster,
+    dispute_id: &str,
+    device: &str,
+    period_s: u32,
+) -> Response {
     let body = json!({
         "dispute_id": dispute_id,
         "identifier": {"type": "device", "value": device},
@@ -20,7 +25,7 @@ fn list_incoming(cluster: &TestCluster, node: &str, parameters: &str) -> Vec<Val
 }
 
 /// Waits until `node` lists exactly `expected_count` incoming disputes, and returns them.
-fn wait_for_incoming(cluster: &TestCluster, node: &str, expected_count: usize) -> Vec<Value> {
+pub fn wait_for_incoming(cluster: &TestCluster, node: &str, expected_count: usize) -> Vec<Value> {
     wait_until("the incoming disputes", || {
         match list_incoming(cluster, node, "") {
             disputes if disputes.len() == expected_count => Ok(disputes),
@@ -36,12 +41,12 @@ fn send_decision(cluster: &TestCluster, node: &str, dispute: &Value, decision: &
     cluster.send_until_available(node, "PUT", &path, &body)
 }
 
-fn get_dispute(cluster: &TestCluster, dispute_id: &str) -> Value {
+pub fn get_dispute(cluster: &TestCluster, dispute_id: &str) -> Value {
     let path = format!("/v1/disputes/{dispute_id}");
     cluster.send_until_available("m00-2", "GET", &path, "").json
 }
 
-fn wait_for_count(cluster: &TestCluster, dispute_id: &str) -> Value {
+pub fn wait_for_count(cluster: &TestCluster, dispute_id: &str) -> Value {
     wait_until("the count", || match get_dispute(cluster, dispute_id) {
         dispute if dispute["state"] == "closed" => Ok(dispute["count"].clone()),
         dispute => Err(dispute),

@@ -4,6 +4,7 @@ mod approval;
 mod certificate_expiry;
 mod changes;
 mod committees;
+mod disputes;
 mod joining;
 pub mod load;
 mod mistakes;
