@@ -15,7 +15,7 @@ class Violation:
 @dataclass
 class Findings:
     violations: list[Violation] = field(default_factory=list)
-    # Violations that README.md lists as known issues. They are printed, but do not fail the run.
+    # Violations that docs/known-issues.md lists. They are printed, but do not fail the run.
     expected_failures: list[Violation] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
 

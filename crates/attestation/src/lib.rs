@@ -1,7 +1,7 @@
 //! Evidence that a restarted node holds the disk with which it last voted.
 //!
 //! A disk cannot show that it is current, because a restored backup has valid checksums. A
-//! [`Marker`] outside the disk can, until the machine reboots. See `journal/attestation.md`.
+//! [`Marker`] outside the disk can, until the machine reboots. See `journal/design/attestation.md`.
 
 mod marker;
 

@@ -71,7 +71,7 @@ pub struct HttpSection {
     pub idle_timeout_s: Option<u32>,
     /// Whether a member's exports, purges, new `admin` tokens and accepted losses need a second caller's approval.
     /// It keeps one stolen or misused token from doing those. It is off by default, because a new member
-    /// has one token; turn it on once two people have their own (journal/approvals.md).
+    /// has one token; turn it on once two people have their own (journal/design/approvals.md).
     pub require_approval: Option<bool>,
     /// The server's certificate. It is required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,

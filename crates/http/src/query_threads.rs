@@ -1,4 +1,5 @@
-//! Moves a busy node's connections to threads of their own, and back (journal/gateway-threads.md).
+//! Moves a busy node's connections to threads of their own, and back
+//! (journal/design/gateway-threads.md).
 //!
 //! One thread takes the least CPU time for each query, so the connections stay on the server's runtime
 //! until their queries would take too much of it. A connection moves with all of its state and requests.

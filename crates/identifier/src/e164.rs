@@ -1,7 +1,8 @@
 //! Parses phone numbers that are already in E.164 form, without the library's regular expressions.
 //!
-//! Those cost 50 us per number in a node with cold caches (`journal/identifier-normalization.md`).
-//! For `+` and digits, they only matter if a national prefix follows the calling code.
+//! Those cost 50 us per number in a node with cold caches
+//! (`journal/design/identifier-normalization.md`). For `+` and digits, they only matter if a
+//! national prefix follows the calling code.
 
 use std::ops::RangeInclusive;
 

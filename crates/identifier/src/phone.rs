@@ -303,7 +303,8 @@ fn remove_mexican_prefix(number: PhoneNumber) -> Result<PhoneNumber, InvalidIden
 /// Accepts a number in an assigned range, or with the length of its country's mobile numbers.
 ///
 /// Assigned ranges alone would reject spoofed and newly allocated numbers. Possible lengths alone
-/// would accept most numbers with a digit missing. See `journal/identifier-normalization.md`.
+/// would accept most numbers with a digit missing. See
+/// `journal/design/identifier-normalization.md`.
 fn is_complete_number(number: &PhoneNumber) -> bool {
     let national = number.get_national_significant_number();
     let has_trunk_prefix =

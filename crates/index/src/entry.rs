@@ -45,7 +45,7 @@ impl Key {
     /// Returns the key's two candidate buckets in its shard, whose size is a whole number of pages.
     ///
     /// Half of the keys have both in one page, which saves a page table walk. The others may move
-    /// to any other page, which evens out the pages' loads (journal/index.md).
+    /// to any other page, which evens out the pages' loads (journal/design/token-index.md).
     pub fn select_buckets(self, bucket_count: usize) -> [usize; 2] {
         let scale = |hash: u32, range: usize| ((u64::from(hash) * range as u64) >> 32) as usize;
         let (high, low) = self.to_parts();

@@ -240,7 +240,8 @@ fn load_tables(directory: &Path, catalog: &Catalog) -> Result<Tables, IndexError
 /// Calls `process` with each shard's number and entries, on enough threads for `entry_count`.
 ///
 /// One core stays free for queries. A low priority would not do: the kernel clears a huge page
-/// without preemption, which can take milliseconds in a virtual machine (journal/member-restarts.md).
+/// without preemption, which can take milliseconds in a virtual machine
+/// (journal/design/member-restarts.md).
 fn map_shards<T: Send>(
     mut shards: Vec<Vec<Entry>>,
     entry_count: usize,

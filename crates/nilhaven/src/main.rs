@@ -97,7 +97,7 @@ fn run_cli(log_guard: &mut Option<WorkerGuard>, is_node: &mut bool) -> anyhow::R
 /// Raises the open-file limit, which an aggregator's sockets can exceed, and sizes the descriptor table.
 ///
 /// Once a process has several threads, each doubling of the table blocks every thread that opens a
-/// socket for an RCU grace period (`journal/load-generator.md`).
+/// socket for an RCU grace period (`journal/design/load-generator.md`).
 fn reserve_descriptors() -> std::io::Result<()> {
     let count = rlimit::increase_nofile_limit(u64::MAX)?.min(MAX_RESERVED_DESCRIPTORS);
     rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1)?;

@@ -5,7 +5,7 @@
 //! it counts by itself, and its mates form a unit without it. A single mate joins the next cohort.
 //!
 //! Coordinators apply the rule to masked values and acceptors to mask shares, so the masks cancel
-//! only for a set that obeys it. `journal/cohorts.md` compares other rules.
+//! only for a set that obeys it. `journal/design/cohorts.md` compares other rules.
 
 use std::ops::{Add, AddAssign, Sub};
 

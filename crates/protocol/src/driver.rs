@@ -57,9 +57,9 @@ pub fn run_step<N: Node>(node: &mut N, executor: &mut impl Executor<N::JobOutput
 /// Limits how often a busy thread wakes, as a network card limits its interrupts.
 ///
 /// A wake-up runs with cold caches and costs several times more than the frame that caused it
-/// (journal/wake-ups.md). A thread that is woken again soon after going idle therefore sleeps until one
-/// interval after its last wake-up instead, and then handles all that has arrived. A thread with little
-/// traffic is not delayed.
+/// (journal/measurements/wake-ups.md). A thread that is woken again soon after going idle therefore
+/// sleeps until one interval after its last wake-up instead, and then handles all that has arrived.
+/// A thread with little traffic is not delayed.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WakePacer {
     woke_at: Micros,

@@ -15,7 +15,7 @@ pub struct Tuning {
     pub min_tick_rate: u32,
     /// The queries per second from which a committee with 40 members sends one stream of batches. It falls with the
     /// cube of the members. Slots save an eighth of the CPU time, but add 5 to 15 ms and make more
-    /// verdicts incomplete while cores are idle (journal/rotation.md).
+    /// verdicts incomplete while cores are idle (journal/design/rotation.md).
     pub min_rotation_rate: u32,
     /// The standing delay of a query's seven hops above which, if queries time out, gateways refuse part of their queries as `overloaded`.
     pub max_standing_delay_ms: u32,

@@ -1,4 +1,5 @@
-//! Measures how much of this process's cores other processes use (journal/scarce-cores.md).
+//! Measures how much of this process's cores other processes use
+//! (journal/measurements/scarce-cores.md).
 
 use std::cell::Cell;
 

@@ -1,6 +1,6 @@
 //! Turns one measurement a second into faults that a pause or a single slow query does not raise.
 //!
-//! `journal/diagnosis.md` explains the limits.
+//! `journal/design/diagnosis.md` explains the limits.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

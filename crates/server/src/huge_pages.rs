@@ -1,7 +1,8 @@
 //! Maps the executable's code with huge pages.
 //!
 //! Each wake-up runs through a few hundred pages of code with an empty TLB, and a TLB miss is slow in
-//! a virtual machine (journal/member-step-cost.md). All node processes share the huge pages.
+//! a virtual machine (journal/measurements/member-step-cost.md). All node processes share the huge
+//! pages.
 
 use std::ffi::{c_int, c_void};
 use std::fs::File;

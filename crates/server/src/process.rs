@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Gives a query thread nine times the share of a contended core that other threads get. Half of that
-/// difference still lost queries while other processes started (journal/member-restarts.md).
+/// difference still lost queries while other processes started (journal/design/member-restarts.md).
 const QUERY_NICENESS_OFFSET: i32 = -10;
 /// Every query waits for an aggregator's step thread, which the threads that it wakes would otherwise preempt
 /// while no core is idle.

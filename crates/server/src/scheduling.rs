@@ -1,5 +1,5 @@
 //! Tells the kernel's scheduler what each thread is for. None of it needs a privilege, and a refusal
-//! only costs speed (journal/timing-model.md).
+//! only costs speed (journal/design/timing-model.md).
 
 use std::cell::Cell;
 use std::fs::File;

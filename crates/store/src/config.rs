@@ -46,7 +46,8 @@ pub struct StoreOptions {
     /// Time after which an unconfirmed write or read fails with `Unavailable`.
     pub request_timeout_ms: u64,
     /// Shortest time between commits of small concurrent writes. It trades acknowledgement latency
-    /// for CPU time and disk syncs; 0 commits each write at once (journal/store-throughput.md).
+    /// for CPU time and disk syncs; 0 commits each write at once
+    /// (journal/measurements/store-throughput.md).
     pub commit_interval_ms: u64,
     /// Size of the block cache for report records. Lookups do not use it.
     pub cache_bytes: u64,

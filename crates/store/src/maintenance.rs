@@ -17,7 +17,7 @@ const FOLLOWER_INTERVAL: Duration = Duration::from_secs(4);
 /// the entries after its snapshot are still there when it has installed it.
 const CATCH_UP_RETENTION_FACTOR: u64 = 16;
 /// Memtables are sized for imports, and would take hours to fill at a normal report rate. Flushing
-/// them this often keeps a node's memory level (journal/member-memory.md).
+/// them this often keeps a node's memory level (journal/measurements/member-memory.md).
 const FLUSH_INTERVAL: Duration = Duration::from_secs(120);
 
 /// Every step is retried on the next pass, so errors and timeouts are ignored.

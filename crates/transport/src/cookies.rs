@@ -2,7 +2,7 @@
 //!
 //! An endpoint sends numbered cookies among its frames, and a peer returns the last one when it connects again.
 //! A resumed process cannot continue a TLS session that has advanced, so it meets that check before any frame of
-//! a peer that heard it after the snapshot. See `journal/bug-memory-snapshot.md`.
+//! a peer that heard it after the snapshot. See `journal/bugs/memory-snapshot.md`.
 
 use std::collections::VecDeque;
 use std::sync::OnceLock;

@@ -180,7 +180,7 @@ impl Faults {
     ///
     /// Capture shows exactly what a party can observe. It is off by default because it writes
     /// plaintext to disk at one system call per frame; enable it for privacy tests and the demo
-    /// (journal/transport.md).
+    /// (journal/design/transport.md).
     pub fn start_capture(&self, path: &Path) -> io::Result<()> {
         self.0
             .capture

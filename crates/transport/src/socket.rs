@@ -15,7 +15,8 @@ const MAX_UNSENT_BYTES: usize = 128 << 10;
 /// Creates a socket of the family of `address`. Accepted sockets inherit a listener's options.
 ///
 /// BBR limits a connection to four packets in flight for 200 ms every 10 s, which exceeds a query's
-/// deadline (journal/transport.md). Reno replaces it, because every kernel lets any process select Reno.
+/// deadline (journal/design/transport.md). Reno replaces it, because every kernel lets any process
+/// select Reno.
 pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,

@@ -1,7 +1,7 @@
 //! One timer per endpoint that tells which connections' queued frames are due.
 //!
 //! Due times are rounded to the *nearest* tick and fired by a `timerfd`, so the mean error is zero.
-//! Tokio's own timer rounds up twice (journal/transport.md).
+//! Tokio's own timer rounds up twice (journal/design/transport.md).
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

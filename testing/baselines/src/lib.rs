@@ -1,4 +1,5 @@
-//! The systems that Nilhaven's cost is compared with. `journal/peers.md` describes their tuning.
+//! The systems that Nilhaven's cost is compared with. `journal/measurements/peers.md` describes
+//! their tuning.
 
 mod cryptography;
 mod history;

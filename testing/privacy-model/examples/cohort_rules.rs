@@ -1,4 +1,5 @@
-//! Compares rules for the responder set by responders, recall and leakage (`journal/cohorts.md`).
+//! Compares rules for the responder set by responders, recall and leakage
+//! (`journal/design/cohorts.md`).
 
 mod common;
 

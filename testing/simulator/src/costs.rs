@@ -97,7 +97,8 @@ impl Costs {
     }
 }
 
-/// The cost of a request's check element is its measured marginal one (journal/bug-faulty-oprf-server-gives-clear.md).
+/// The cost of a request's check element is its measured marginal one
+/// (journal/bugs/faulty-oprf-server-gives-clear.md).
 fn get_job_cost(kind: JobKind, item_count: usize) -> f64 {
     let item_count = item_count as f64;
     match kind {

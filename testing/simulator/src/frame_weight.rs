@@ -9,7 +9,7 @@ use nilhaven_protocol::time::{MILLISECOND, Micros};
 
 /// The bytes of a frame that do not depend on its number of queries, apart from a proposal's nonces.
 const FIXED_BYTES: usize = 40;
-/// The usual time within which the queries of one link share a frame (journal/simulator.md).
+/// The usual time within which the queries of one link share a frame (journal/design/simulator.md).
 const MERGE_INTERVAL: f64 = 10.0 * MILLISECOND as f64;
 
 /// The real traffic behind one simulated frame.

@@ -70,7 +70,8 @@ impl Hardware {
         scale: 1.0,
     };
 
-    /// Virtual machines on shared hosts, fitted to the runs in `journal/scale-runs.md`.
+    /// Virtual machines on shared hosts, fitted to the runs in
+    /// `journal/measurements/scale-runs.md`.
     pub const SEPARATE_MACHINES: Self = Self {
         cores: Cores::Separate {
             aggregator_count: 8,

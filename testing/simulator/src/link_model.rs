@@ -42,7 +42,8 @@ pub enum RoundTrips {
     Uniform([Micros; 2]),
     /// Aggregator 0's links have the first round trip, and all others the second.
     OneNearAggregator([Micros; 2]),
-    /// The sites of `journal/scale-runs.md`: member i is at site i mod 3, and each aggregator at its own.
+    /// The sites of `journal/measurements/scale-runs.md`: member i is at site i mod 3, and each
+    /// aggregator at its own.
     Sites,
     /// Member i and aggregator i are at site i modulo the size of this matrix.
     Matrix(&'static [Vec<Micros>]),

@@ -16,7 +16,8 @@ use std::sync::LazyLock;
 use nilhaven_protocol::time::{MILLISECOND, SECOND};
 use nilhaven_simulator::{Load, LoadResult, Summary, list_named_loads, run_seeds};
 
-/// With coarser queries, a gateway has too few samples for its estimators (journal/simulator.md).
+/// With coarser queries, a gateway has too few samples for its estimators
+/// (journal/design/simulator.md).
 const SCALE: f64 = 4.0;
 const SEED_COUNT: u64 = 8;
 /// Each seed of an overload has many more queries, and its limits are coarser.

@@ -1,4 +1,5 @@
-//! Splits JSON Lines input into chunks, which are parsed in parallel (journal/import-at-scale.md).
+//! Splits JSON Lines input into chunks, which are parsed in parallel
+//! (journal/measurements/import-at-scale.md).
 
 use std::{
     collections::VecDeque,

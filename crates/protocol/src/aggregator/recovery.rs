@@ -7,7 +7,7 @@
 //!
 //! A committee that was added to a running network owns keys that older committees may have decided.
 //! Before its first recovery an acceptor therefore runs a *handover*: the same rounds, read-only,
-//! with a quorum of each older committee. See `journal/committee-handover.md`.
+//! with a quorum of each older committee. See `journal/design/committee-handover.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;

@@ -1,7 +1,7 @@
 //! A gateway's recent outcomes at one coordinator, which show the faults that no status does.
 //!
 //! A coordinator can look healthy and still give this member no verdict: its near members may form no cohorts, or
-//! its slow links may add up to more than the deadline (journal/routing-by-outcome.md).
+//! its slow links may add up to more than the deadline (journal/design/routing-by-outcome.md).
 
 use crate::time::{Micros, SECOND};
 

@@ -11,7 +11,8 @@ const MIN_BURST_BYTES: f64 = 1e6;
 const BURST_BYTES_PER_MEMBER: f64 = 25e3;
 
 /// How many times as much a necessary request earns while links have no queues. At the peak rate, that covers about
-/// ten members instead of four, and four are often stalled or slow at once (journal/faults-by-cause.md).
+/// ten members instead of four, and four are often stalled or slow at once
+/// (journal/measurements/faults-by-cause.md).
 const IDLE_LINK_FACTOR: f64 = 3.0;
 
 /// Limits a coordinator's speculative requests to as many bytes as its necessary ones, plus a fixed rate

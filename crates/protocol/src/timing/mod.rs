@@ -7,7 +7,7 @@
 //! - [`congestion`] has the one controller that refuses queries.
 //! - [`hedge_budget`] limits speculative work.
 //!
-//! `journal/timing-model.md` has the measurements behind the model.
+//! `journal/design/timing-model.md` has the measurements behind the model.
 
 mod admission_filter;
 pub(crate) mod congestion;

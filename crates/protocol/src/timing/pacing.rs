@@ -22,7 +22,7 @@ const SLOT_RESERVED_TIME: Micros = 5 * MIN_MARGIN;
 /// The mean waits for a core from which cores are scarce, and from which steps are longest.
 const SCARCE_CORE_WAITS: [Micros; 2] = [100, 300];
 /// The same for the percentage of the cores that other processes use. With many cores, waits only grow
-/// at about 80%, when queries already miss their deadline (journal/scarce-cores.md).
+/// at about 80%, when queries already miss their deadline (journal/measurements/scarce-cores.md).
 const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [45, 70];
 /// The spare time that no interval may use.
 const RESERVED_TIME: Micros = 2 * MIN_MARGIN;

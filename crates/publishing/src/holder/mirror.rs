@@ -40,7 +40,8 @@ impl DiskBatch {
     /// Returns whether the driver must sync `writes`.
     ///
     /// A version is replaced within seconds while its owner runs, so the kernel's writeback suffices for the last one
-    /// (`journal/member-scale.md`). A change of the holder's kind removes or writes a shard, and so is synced.
+    /// (`journal/measurements/member-scale.md`). A change of the holder's kind removes or writes a
+    /// shard, and so is synced.
     pub fn needs_sync(&self) -> bool {
         !self.removals.is_empty() || self.writes.iter().any(|(file, _)| file.is_shard)
     }

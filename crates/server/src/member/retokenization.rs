@@ -1,7 +1,8 @@
 //! Migrates the member's reports to the current normalization version.
 //!
 //! Until that is complete no node of the member scores, so a verdict leaves the member out and says
-//! so, instead of missing a report whose token is outdated. See `journal/normalization-version-2.md`.
+//! so, instead of missing a report whose token is outdated. See
+//! `journal/design/normalization-version-2.md`.
 
 use std::time::Duration;
 

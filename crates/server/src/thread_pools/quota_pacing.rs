@@ -1,4 +1,4 @@
-//! Keeps bulk threads from using up a CPU quota (journal/containers.md).
+//! Keeps bulk threads from using up a CPU quota (journal/design/containers.md).
 //!
 //! A control group that exceeds its quota is stopped whole for the rest of a 100 ms period, whatever
 //! its threads' priorities. One job can last several periods, so pausing between jobs is not enough:

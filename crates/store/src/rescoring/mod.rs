@@ -1,4 +1,4 @@
-//! Gets levels from the member's scoring service (journal/scoring-queue.md).
+//! Gets levels from the member's scoring service (journal/design/scoring-queue.md).
 //!
 //! The leader takes due rows from the replicated queue, and all identifiers in a sweep. It calls any
 //! node's instance of the service, and commits the answers. A new level goes to the standby tables

@@ -1,4 +1,4 @@
-//! Encrypts the values of a `fjall` database (journal/encryption-at-rest.md).
+//! Encrypts the values of a `fjall` database (journal/design/encryption-at-rest.md).
 //!
 //! The engine sorts by key, so keys stay in plaintext, and must hold neither an identifier nor an
 //! unkeyed hash of one. Each value is bound to its key. An empty value is stored as it is.

@@ -15,7 +15,8 @@ use crate::codec::create_corruption_error;
 /// It bounds what a restart replays. With less, the journal would cut a memtable of the records short.
 const MAX_JOURNAL_BYTES: u64 = 128 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
-/// The keyspace that grows with the store, in random key order (journal/import-at-scale.md).
+/// The keyspace that grows with the store, in random key order
+/// (journal/measurements/import-at-scale.md).
 pub(super) const RECORDS_KEYSPACE: &str = "records";
 const MAX_RECORDS_MEMTABLE_BYTES: u64 = 64 << 20;
 /// A row is rewritten about half this many times on each level. The default of 10 costs twice the merges.
@@ -27,7 +28,7 @@ const QUEUE_MERGE_TABLES: u8 = 12;
 /// A smaller memtable is not worth a table file.
 const MIN_FLUSH_BYTES: u64 = 256 << 10;
 /// A lone worker rotates no memtable during a compaction, so memory has no bound, and it can block
-/// on its own full queue (`journal/library-mismatches.md`).
+/// on its own full queue (`journal/bugs/library-mismatches.md`).
 const MIN_WORKER_COUNT: usize = 2;
 /// One worker flushes, and the others merge different levels at once.
 const MAX_WORKER_COUNT: usize = 4;

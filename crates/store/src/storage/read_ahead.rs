@@ -1,5 +1,5 @@
 //! Reads the rows that the saves of a large transaction need on other threads, ahead of the serial
-//! apply (journal/bulk-import.md).
+//! apply (journal/design/bulk-import.md).
 
 use std::io;
 use std::sync::{LazyLock, mpsc};

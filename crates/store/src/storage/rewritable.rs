@@ -1,7 +1,7 @@
 //! A `fjall` database that can be replaced by a copy of its live rows while it is in use.
 //!
 //! `fjall` keeps a deleted row in its journal until 64 MB more are written, and in its tables until
-//! a compaction happens to cover it. A copy has neither (journal/erasure.md).
+//! a compaction happens to cover it. A copy has neither (journal/design/erasure.md).
 //!
 //! Version 0 is at `base_path`, and version N at `base_path.N`. The highest version with the file
 //! `COMPLETE` is current; version 0 needs none. Each version has its own data key, under the storage

@@ -1,5 +1,5 @@
 //! Hides the tokens of staged reports until their shards are rebuilt, so that an import leaves the delta
-//! small and the member covered (journal/staged-imports.md).
+//! small and the member covered (journal/design/staged-imports.md).
 //!
 //! An index entry that a staged report creates has the open *generation*. A commit closes it. A shard that
 //! is begun afterwards includes the entry, and lookups see it once that shard is committed.

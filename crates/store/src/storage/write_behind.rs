@@ -1,5 +1,5 @@
 //! Writes one large batch of rows in the background, while the next transaction is applied
-//! (journal/bulk-import.md).
+//! (journal/design/bulk-import.md).
 //!
 //! Callers cannot observe the delay. A point read checks the deferred rows first, and every other
 //! method completes the deferred write before it starts, or returns that write's error. Like any

@@ -29,10 +29,12 @@ pub enum HttpVersion {
     #[default]
     Mixed,
     /// A pool with one connection for each request in flight. It is off because a burst waits for new connections, and
-    /// can exhaust the open-file limit. Use it to model HTTP/1.1 clients; see `journal/load-generator.md`.
+    /// can exhaust the open-file limit. Use it to model HTTP/1.1 clients; see
+    /// `journal/design/load-generator.md`.
     Http1,
     /// One multiplexed connection for each node. It sends fewer packets, but is off because it costs both sides more
-    /// CPU time on loopback. Use it to model HTTP/2 clients; see `journal/load-generator.md`.
+    /// CPU time on loopback. Use it to model HTTP/2 clients; see
+    /// `journal/design/load-generator.md`.
     Http2,
 }
 

@@ -1,4 +1,4 @@
-//! How a generator thread is scheduled. `journal/load-generator.md` has the measurements.
+//! How a generator thread is scheduled. `journal/design/load-generator.md` has the measurements.
 
 use std::cell::Cell;
 use std::thread;

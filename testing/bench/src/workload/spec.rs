@@ -150,7 +150,7 @@ pub struct QuerySpec {
     pub client_hedge_ms: f64,
     /// Whether a member's clients send every first attempt to one node, as behind an active/passive
     /// proxy, instead of to a random one. It lets that gateway amortize its wake-ups and frames. It is
-    /// off because random nodes are the harder case (journal/wake-ups.md).
+    /// off because random nodes are the harder case (journal/measurements/wake-ups.md).
     #[serde(default)]
     pub single_gateway: bool,
 }

@@ -1,4 +1,4 @@
-//! Compares seed-compressed with explicit shares (`journal/share-compression.md`).
+//! Compares seed-compressed with explicit shares (`journal/design/share-compression.md`).
 //!
 //! Both variants take one batch from the members' levels to the gateways' sums, with the production
 //! cohort rule and postcard encoding, and every opened sum is checked. TLS and disk time are not

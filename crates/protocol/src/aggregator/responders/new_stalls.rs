@@ -1,7 +1,8 @@
 //! Passes members' new stalls between coordinators.
 //!
 //! A coordinator notices a stall only when its own request is late, which leaves the cover little time. Without
-//! these reports, every stall would do that to one batch of each coordinator (journal/many-members.md).
+//! these reports, every stall would do that to one batch of each coordinator
+//! (journal/design/many-members.md).
 
 use nilhaven_manifest::MemberId;
 

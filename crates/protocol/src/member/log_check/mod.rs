@@ -2,7 +2,7 @@
 //!
 //! A gateway counts an acceptor's shares only after it has checked the history of that run. If the committee
 //! may have lost values, the gateway refuses every ID that its member may have used until then. See
-//! `journal/lost-decision-logs.md`.
+//! `journal/design/lost-decision-logs.md`.
 
 mod continuity;
 #[cfg(test)]

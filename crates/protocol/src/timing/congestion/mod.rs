@@ -1,4 +1,5 @@
-//! The limit on a gateway's queries in flight. `journal/admission-window.md` has the measurements behind it.
+//! The limit on a gateway's queries in flight. `journal/design/admission-window.md` has the
+//! measurements behind it.
 
 mod background;
 #[cfg(test)]

@@ -1,0 +1,25 @@
+# Journal
+
+Each entry records one decision, measurement or bug: the problem, the options with their numbers, and what failed. An entry describes the
+code as it was when the entry was written; the [manual](../docs/README.md) describes the present.
+
+| directory | entries |
+|---|---|
+| [design/](design/) | one for each design decision |
+| [measurements/](measurements/) | benchmarks, profiles, reviews and independent tests |
+| [bugs/](bugs/) | one for each bug, with its cause, fix and test; [known issues](../docs/known-issues.md) lists the open ones |
+| [patches/](patches/) | prototypes that were measured and are not in the product |
+
+`grep -m1 '^# ' journal/*/*.md` lists every entry with its title. These are the main ones:
+
+| topic | entries |
+|---|---|
+| query protocol | [overview](design/query-protocol.md), [timing](design/timing-model.md), [batches and ticks](design/rotation.md), [admission](design/admission-window.md), [takeover](design/takeover.md), [spare requests](design/spare-requests.md) |
+| cryptography | [OPRF](design/oprf.md), [curve kernel](design/curve-kernel.md), [masks](design/masks.md), [share compression](design/share-compression.md), [flags](design/flags-that-cannot-be-cancelled.md) |
+| privacy | [cohorts](design/cohorts.md), [manifest trust](design/manifest-trust.md), [security review](measurements/security-review.md) |
+| standby answers | [encoding](design/standby-encoding.md), [publishing](design/standby-publishing.md), [holders](design/standby-holders.md), [expiry](design/levels-by-day.md) |
+| aggregators | [decision store](design/decision-store.md), [recovery](design/aggregator-recovery.md), [lost logs](design/lost-decision-logs.md), [attestation](design/attestation.md) |
+| report store | [recovery](design/store-recovery.md), [fence](design/fence.md), [agreed time](design/agreed-time.md), [token index](design/token-index.md), [bulk import](design/bulk-import.md), [encryption](design/encryption-at-rest.md) |
+| network | [transport](design/transport.md), [HTTP server](design/http-server.md), [congestion control](design/congestion-control.md) |
+| speed | [baseline](measurements/baseline.md), [peers](measurements/peers.md), [separate machines](measurements/scale-runs.md), [what limits the rate](measurements/limits-on-separate-machines.md), [rejected prototypes](measurements/rejected-prototypes.md) |
+| testing | [simulator](design/simulator.md), [load generator](design/load-generator.md), [history checker](design/history-checker.md), [promise check](measurements/promise-check.md), [leads without a reproduction](bugs/open-finds.md) |

@@ -1,19 +1,0 @@
-# A query that could not finish was refused only at the deadline
-
-**Found by** a fixer of the gateway, a model, in the simulator.
-
-**How it showed.** With a round trip of 100 to 200 ms from the querier to every aggregator, refusals left the node after 195 to 196 ms.
-
-**Cause.** The gateway [waits for the planned opening](bug-refusal-margin-drops-timely-verdicts.md) over long links. That plan is derived from the deadline, so it never lay beyond it.
-
-**Fix.** The refusal keeps its 10 ms if the route's time until k members count, with the opening, ends over 8 ms after the deadline.
-
-**What remains.** At round trips of about 80 to 100 ms, refusals still leave as late as 196 ms. At 90 ms the same links give both refusals and verdicts in the last
-milliseconds. The shares are then still in flight at 186 ms, so the gateway cannot tell which query will get them.
-
-**Test.** `a_querier_whose_links_exceed_the_deadline_is_refused_with_a_margin` in the simulator.
-
-**Cost.** For up to a ping interval after such links become fast again, a verdict that would arrive in the last 10 ms is refused.
-
-**A further cost,** found by the tester of this fix, a model. The estimate includes the scoring, which a decided ID does not need. With every member at a round trip of 91 ms, 5 to 10 of 60 retries
-got their verdict in time, against all before. The others got provisional refusals. No new query can finish on such links, so the margin stays.

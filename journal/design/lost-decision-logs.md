@@ -1,0 +1,74 @@
+# Binding query IDs to a decision log
+
+## Problem
+
+With most of a committee's disks empty or old, its acceptors can choose a second value for a query ID. Release 0.5.0 had two defences: a heuristic on empty disks, and member nodes that
+named their last answer as [witnesses](../bugs/unnoticed-loss-of-values.md). Both raised the acceptors' watermark. Expected-failure tests showed what that left:
+
+| kind | case |
+|---|---|
+| second answer | no witness connects; a loss spares the witnessed value; [the clocks are behind](../bugs/loss-dated-by-wall-clock.md) and the node with the answer is down |
+| outage of a committee | a witness from clocks that were ahead; [a later clock error](../bugs/later-clock-error-raises-loss-watermark.md); one member that feigns a loss |
+
+They have three causes. The evidence was a sample of values. It had to reach the acceptors before the retry did. And its effect was one watermark for everybody, which cannot fall.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Each recovery without a verified majority starts a log with a random ID. Gateways then let earlier IDs only look up their answers. | The first proposal. Rejected on paper: a power cut or an upgrade refuses queries for 60 s, and a lookup on old disks can return a value that was never chosen. |
+| The same, with a tight bound that each gateway syncs ahead of its queries | Rejected on paper: with a sibling down the bound is 60 s again, and undecided IDs get 410 inside the fault model. |
+| The gateway looks up its last answer whenever an acceptor restarts. | No false alarms and no new state, but it is still a sample: `loss_that_spares_the_last_value_expires_the_earlier_ones` is its counterexample. |
+| Compare the median of the disks' highest ballots with the gateway's. | Rejected on paper: two lost disks and two lagging nodes of five look like a loss, inside the fault model. |
+| One log ID on which all voters converge | Rejected on paper: n recoveries run at once, and an abandoned ID that spreads late looks like a loss. |
+| Each disk has a position. Unverified recoveries record the positions that they found, and each gateway compares them with those it has seen. | Chosen. It needs no agreement and no clock, and is exact for all that a gateway has seen. |
+
+"Lost logs" in `docs/protocol.md` has the rules. The node that would return the second answer is the one that checks, so its evidence is never late.
+
+## Wrong first versions
+
+| version | counterexample | now |
+|---|---|---|
+| the position includes the disk's epoch | an old disk gets a new epoch from any peer's recovery | the epoch of its own last recovery |
+| a vote counter that never resets | a full disk truncates its last segment, and the counter with it | votes since the watermark last rose, whose records are unexpired |
+| positions only in statuses | an answer, a crash within 0.5 s, and disks from just before the answer | shares carry them, and the first vote after a pause is announced |
+| any recorded restart counts | an attempt that reached one disk returns weeks later, and is behind every position | it counts once it is complete, but is compared at its first sighting |
+| positions alone | empty disks serve for a while, and the originals return with higher positions | a history must contain the last settled restart |
+| a watermark at the gateway | clocks that were a day ahead for 2 s stop the member for a day | ranges of the times that the clock has passed through |
+| only the member's own evidence | the member loses its disks too, which witnesses had survived | aggregators relay what two members report |
+| any rollback is a loss | the testers' drivers start a cluster, empty every data directory before its first query, and start it again; none became ready | only once the gateway has seen a query or a vote |
+| date the loss by `now - run_age` | a process that has just started has no such monotonic time | subtract the age from the clock's reading |
+
+## Attacks
+
+The independent reviewer of the design, a model, found no second answer, and confirmed the limits below. It found three outages that outlive their cause.
+
+| attack | result |
+|---|---|
+| An aggregator once reports a huge position. Gateways save it, and never admit its replacement. | Fixed: a run under a later roster is always admitted. |
+| A second process of a node starts by mistake and is stopped. Gateways have retired the first, which notices only at a query's prepare. | Fixed: a ping that names another run makes the acceptor check its epoch, and so recover again. Meanwhile gateways show it as not voting. |
+| One aggregator forges a restart, which expires all earlier IDs. | Open, and in the threat model. A true restart from attested sources can be in only one running acceptor's history, so a majority cannot be required. That aggregator can already stop its committee. |
+
+A second reviewer, a model, named the forged loss too, and two windows of the second limit. A node without evidence can answer in the round trip before the first reports reach it, although the
+check at the opening usually wins that race. And nodes that crash with the aggregators forget their last 2 s of positions.
+
+## Limits
+
+Each names two histories with the same inputs, which need different answers.
+
+| limit | the other history |
+|---|---|
+| Replaced machines still run as a majority, and a gateway that never heard their replacements reaches only them. | A partition from the minority, in which they must answer. Asking siblings first would stop a member with two nodes down. |
+| No running node of the member, and no two running members, remember a vote that the restored disks lack. | A power cut, or with empty disks a founding, both of which must serve at once. Syncing each answer at its gateway would add a sync to every query, and not help once that node is down. |
+| The clocks are behind after the loss, and all those nodes were down when the ID was used. | A loss at the time that the clocks show, after which the ID is new. |
+| After a loss, a node refuses IDs until the latest time at which it has started, and during every period that wrong clocks have shown. | Those clocks were right, and the present ones are behind. |
+
+## Checks
+
+400 disaster schedules gave no second answer and no lasting refusal, and 2,000 schedules inside the fault model gave no false loss. Of 15 mutations, tests detected 14 at once. The one that drops the merge
+of histories needed `member_that_was_down_finds_a_loss_that_precedes_a_rolling_replacement`.
+
+## Cost
+
+A share grows by about 14 bytes, and a status by 25. A member node with traffic syncs one small file every 2 s, where it was every 10 s.
+Over 48 seeds of the simulator's noisy load with short pauses, 705 queries were lost before and 715 after.

@@ -1,26 +1,0 @@
-# Leads without a reproduction
-
-The [known issues](../README.md#known-issues) list the reproduced bugs. Independent testers, all models, left these leads.
-
-| part | lead | evidence |
-|---|---|---|
-| tokens | An upgraded node gave 401 for valid tokens for 0.3 s. It had two siblings of 0.4.0, and all three ran on old directories. | seen once |
-| store | In a member of five, writes at healthy nodes failed for 6 s while one node's syncs took 1.5 s. | seen once |
-| store | With delays of 300 to 700 ms on a leader's links to its siblings, an expired report counted for 5 to 7 s. | four sums |
-| store | After repeated losses of all of a member's disks, a listed quarantine kept erased identifiers past a compaction, perhaps needlessly. | seen once |
-| store | Restoring 30,000 retractions took 61 s on a current store, and 3 s on one that was behind. | seen once |
-| queries | Lookups that a sibling forwards pass admission control, while local ones are exempt. | read |
-| standby | A few verdicts were incomplete just after a cut between an aggregator and members had ended. | seen twice |
-| status | `nilhaven status` exited with 0 while one member's wrong values caused most queries to be refused. | seen twice |
-| upgrade | A member of 0.4.0 under a manifest of format 3 has its queries refused, while `/readyz` gives 200. | seen once |
-| scoring | A sweep, a new leader or a retried call can commit the fallback level of an instance that has not polled yet. | read |
-| scoring | A node that restarts during a restore's sweep may refuse its service's reads. | read; one try passed |
-| upgrade | `has_budget_quorum` counts an aggregator that is down as having budget, which could hide a stalled scan. A restart within a page spends that page's budget again. | read |
-| upgrade | At `import_per_s` 20, a scan retried without a pause: about 57,000 refused elements for 500 reports. | seen once |
-| command line | `device:device:d-1` and `"device: email=X"` each pass as one device. | seen once |
-| tokens | A superseded node still serves `GET /v1/tokens`, perhaps with an old list. | seen once |
-| standby | A ready member withdrew its cover for 3.7 s, 15 s after a run's last fault. The cause was not traced. | seen once |
-
-## Seen once at a load average of 400
-
-- `one_real_disk_replaces_empty_or_old_ones_of_a_later_generation` found a quarantine after every node had compacted. A compaction may be recorded before the quarantine counts as redundant, which would delay an erasure. Not traced.
