@@ -1,4 +1,4 @@
-# Alert rules for the nodes of one organization. docs/operations.md says how to respond to each.
+# Alert rules for the nodes of one organization. README.md says how to respond to each.
 groups:
   - name: nilhaven-nodes
     rules:

@@ -78,7 +78,8 @@ def test_anonymous_scrape_of_an_aggregator_names_no_member(cluster):
 
 def test_every_alert_is_documented():
     alerts = re.findall(r"- alert: (\w+)", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text())
-    documented = re.findall(r"`(Nilhaven\w+)`", (ROOT / "docs/operations.md").read_text())
+    pages = [ROOT / "docs/operations.md", PROMETHEUS_DIRECTORY / "README.md"]
+    documented = re.findall(r"`(Nilhaven\w+)`", "".join(page.read_text() for page in pages))
     assert set(alerts) == set(documented)
 
 
