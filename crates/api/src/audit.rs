@@ -59,6 +59,7 @@ define_actions! {
     IssueBackupKey = "issue_backup_key";
     Approve = "approve";
     PruneAudit = "prune_audit";
+    RestoreDisputes = "restore_disputes";
 }
 
 /// One request, as a node hands it to the store.

@@ -9,6 +9,7 @@ mod audit;
 mod backup_key;
 mod coverage;
 mod dispute;
+mod dispute_backup;
 mod erasure;
 mod explanation;
 mod fault;
@@ -42,6 +43,7 @@ pub use dispute::{
     Decision, DecisionRequest, Dispute, DisputeCount, DisputePage, DisputeRequest, DisputeState,
     IncomingDispute, ValidDispute, validate_dispute_id,
 };
+pub use dispute_backup::{DisputeBackupPage, DisputeRestoreReceipt, EncryptedDisputes};
 pub use erasure::{
     CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, RetractionRestore,
     RetractionRestoreReceipt, TimeConfirmationReceipt, TimeConfirmationRequest,

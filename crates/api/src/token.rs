@@ -236,6 +236,14 @@ pub struct TokenBackup {
     pub owner: String,
     /// The member's tokens, revoked ones included.
     pub tokens: Vec<HashedToken>,
+    /// The number of losses that the member had accepted. If `tokens` has `config`, a restore repeats
+    /// any revocation of it since then.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub history: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// The answer to `POST /v1/token-backup`. It describes the backup's tokens that are not revoked.

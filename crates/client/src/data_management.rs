@@ -84,6 +84,24 @@ impl Client {
             .await
     }
 
+    /// Returns the page of the member's encrypted disputes that follows `after`.
+    pub async fn back_up_disputes(
+        &self,
+        after: &str,
+    ) -> Result<nilhaven_api::DisputeBackupPage, ClientError> {
+        let request = Request::new(Method::GET, "v1/dispute-backup");
+        self.execute(request.with_parameter("after", after)).await
+    }
+
+    /// Adds disputes from [`Self::back_up_disputes`], after the reports of the same backup.
+    pub async fn restore_disputes(
+        &self,
+        disputes: &nilhaven_api::EncryptedDisputes,
+    ) -> Result<nilhaven_api::DisputeRestoreReceipt, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/dispute-backup").with_json(disputes))
+            .await
+    }
+
     /// Returns the key of the backup with `key_id`, or else a new one.
     pub async fn fetch_backup_key(&self, key_id: Option<String>) -> Result<BackupKey, ClientError> {
         let request = Request::new(Method::POST, "v1/backup-keys");

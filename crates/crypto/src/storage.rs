@@ -72,6 +72,8 @@ pub enum KeyPurpose {
     Database,
     /// A backup. A node gives the key to the client that writes or reads the file.
     Backup,
+    /// One page of the disputes in a backup. The key never leaves the node.
+    DisputePage,
 }
 
 /// The key of one database or one backup.
@@ -153,6 +155,7 @@ impl StorageKeys {
         let context = match purpose {
             KeyPurpose::Database => "nilhaven 1 database key",
             KeyPurpose::Backup => "nilhaven 1 backup key",
+            KeyPurpose::DisputePage => "nilhaven 1 dispute page key",
         };
         Ok(DataKey(derive_key(context, &[&storage_key.0, &id.salt.0])))
     }

@@ -270,6 +270,22 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
         async { Ok(false) }
     }
 
+    /// Returns the disputes that follow the position `after`, which is empty for the first page.
+    fn back_up_disputes(
+        &self,
+        _after: Vec<u8>,
+    ) -> impl Future<Output = Result<nilhaven_api::DisputeBackupPage, Unavailable>> + Send {
+        async { Ok(Default::default()) }
+    }
+
+    /// Adds `disputes` to the restored reports. Returns whether they are this member's; no others are added.
+    fn restore_disputes(
+        &self,
+        _disputes: nilhaven_api::EncryptedDisputes,
+    ) -> impl Future<Output = Result<bool, ReportError>> + Send {
+        async { Ok(false) }
+    }
+
     /// Like [`Self::restore_reports`], for retractions. An unknown ID is retracted too.
     fn restore_retractions(
         &self,

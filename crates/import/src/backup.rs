@@ -1,4 +1,4 @@
-//! Backups: all reports, retractions and API tokens of a member, in a versioned file with a checksum.
+//! Backups: all reports, retractions, disputes and API tokens of a member, in a versioned file with a checksum.
 //!
 //! A backup has identifiers, so it can be restored under any OPRF key. An encrypted one also has proofs
 //! of their tokens, with which its own member needs no OPRF.
@@ -8,9 +8,9 @@ use std::{io::Write, path::Path, pin::pin};
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    FieldError, HistoryState, LossAcceptanceRequest, ReportOutcome, ReportRequest, ReportState,
-    RetractionRestore, Rules, ServiceLevel, TokenRestoreReceipt, ValidReport,
-    check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
+    EncryptedDisputes, FieldError, HistoryState, LossAcceptanceRequest, ReportOutcome,
+    ReportRequest, ReportState, RetractionRestore, Rules, ServiceLevel, TokenRestoreReceipt,
+    ValidReport, check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
     validate_report_id,
 };
 use nilhaven_client::Client;
@@ -129,6 +129,9 @@ pub struct RestoreSummary {
     /// Whether the store was behind, and has started a new history from the restored reports.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub new_history: bool,
+    /// Whether the backup has disputes that the member cannot decrypt, such as another member's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub disputes_skipped: bool,
     /// The outcome of the backup's API tokens, if it has any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokens: Option<TokenRestoreReceipt>,
@@ -237,6 +240,12 @@ async fn write_entries(
         lines.clear();
         on_progress(summary.reports + summary.retractions);
     }
+    let mut page = client.back_up_disputes("").await?;
+    while let Some((disputes, after)) = page.disputes.zip(page.next_after) {
+        write_json_line(&mut lines, &Entry::Disputes(disputes))?;
+        page = client.back_up_disputes(&after).await?;
+    }
+    hasher.update(&lines);
     let checksum = Entry::Blake3(hasher.finalize().to_hex().to_string());
     write_json_line(&mut lines, &checksum)?;
     body.write_lines(&lines, true).map_err(ImportError::Write)?;
@@ -259,9 +268,9 @@ pub async fn restore_backup(
     let mut uploader = Uploader::connect(client, true).await?;
     let mut store = uploader.identify_store().await?;
     let files = source.into().open_files(&uploader.client, keys).await?;
-    let mut entry_count = 0;
+    let (mut entry_count, mut disputes) = (0, Vec::new());
     for file in &files {
-        entry_count += verify_backup(file)?;
+        disputes = verify_backup(file, &mut entry_count)?;
         uploader.select_token_proofs(file.token_proof_key.as_deref());
         if let Some(remaining_count) = uploader.remaining_identifiers
             && !uploader.uses_token_proofs
@@ -283,6 +292,9 @@ pub async fn restore_backup(
             };
             let reader = BackupReader::open(file)?;
             restore_entries(&uploader, reader, concurrency, &mut summary, on_entries).await?;
+        }
+        for disputes in &disputes {
+            summary.disputes_skipped |= !uploader.client.restore_disputes(disputes).await?.restored;
         }
         let mut later = uploader.identify_store().await?;
         if later.is_behind && !store.is_behind {
@@ -311,6 +323,9 @@ pub async fn restore_backup(
             let receipt = (token_line.restore_all_tokens(client).await)
                 .map_err(ImportError::RestoreUnfinished)?;
             summary.tokens = Some(receipt);
+        } else if summary.new_history {
+            summary.tokens = (TokenLine::restore_config_revocation(client).await)
+                .map_err(ImportError::RestoreUnfinished)?;
         }
         return Ok(summary);
     }
@@ -370,14 +385,16 @@ async fn restore_entries(
     Ok(())
 }
 
-/// Returns the number of entries.
-fn verify_backup(file: &BackupFile) -> Result<u64, ImportError> {
+/// Adds the reports and retractions of `file` to `entry_count`, and returns its disputes.
+fn verify_backup(
+    file: &BackupFile,
+    entry_count: &mut u64,
+) -> Result<Vec<EncryptedDisputes>, ImportError> {
     let mut reader = BackupReader::open(file)?;
-    let mut entry_count = 0;
     while let Some(lines) = reader.read_batch()? {
-        entry_count += lines.len() as u64;
+        *entry_count += lines.len() as u64;
     }
-    Ok(entry_count)
+    Ok(reader.disputes)
 }
 
 /// Returns the outcome of each report, and the number of retractions.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use jiff::Timestamp;
+use nilhaven_api::EncryptedDisputes;
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::{DataKey, DataKeyId, StorageKeys};
 use serde::{Deserialize, Serialize};
@@ -22,8 +23,8 @@ use crate::{
 /// Version of the backup format.
 pub const BACKUP_VERSION: u32 = 3;
 pub(crate) const FORMAT_NAME: &str = "nilhaven-backup";
-/// Exceeds the largest report: 64 identifiers of 512 bytes, each byte escaped.
-const MAX_LINE_BYTES: u64 = 256 * 1024;
+/// Exceeds the largest page of disputes, which names 1,000 reports twice, in hexadecimal.
+const MAX_LINE_BYTES: u64 = 2 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -51,6 +52,8 @@ pub(crate) enum Entry {
     Report(Box<BackupReport>),
     /// The ID of a retracted report, whose content is not kept.
     Retracted(String),
+    /// These lines follow all reports. A differential backup has all of them too.
+    Disputes(EncryptedDisputes),
     /// The last line: the hash of all preceding bytes, in hexadecimal.
     Blake3(String),
 }
@@ -142,6 +145,8 @@ pub(crate) struct BackupReader {
     line: u64,
     is_finished: bool,
     pub token_line: Option<TokenLine>,
+    /// Those that [`Self::read_batch`] has passed.
+    pub disputes: Vec<EncryptedDisputes>,
 }
 
 impl BackupReader {
@@ -156,6 +161,7 @@ impl BackupReader {
             line: 1,
             is_finished: false,
             token_line: None,
+            disputes: Vec::new(),
         };
         reader.hasher.update(&bytes);
         if header.has_tokens || header.version == 2 {
@@ -201,7 +207,13 @@ impl BackupReader {
             self.is_finished = remaining.is_empty();
             if !self.is_finished {
                 self.hasher.update(&bytes);
-                lines.push((self.line, bytes));
+                if bytes.starts_with(br#"{"disputes""#)
+                    && let Ok(Entry::Disputes(disputes)) = serde_json::from_slice(&bytes)
+                {
+                    self.disputes.push(disputes);
+                } else {
+                    lines.push((self.line, bytes));
+                }
                 continue;
             }
             let cause = match serde_json::from_slice(&bytes) {

@@ -34,6 +34,27 @@ impl TokenLine {
         client.restore_tokens(&backup).await.map(drop)
     }
 
+    /// For a backup without tokens, once the new history has started. Returns a receipt if `config`
+    /// was revoked in the previous one, and so is now.
+    pub async fn restore_config_revocation(
+        client: &Client,
+    ) -> Result<Option<TokenRestoreReceipt>, ClientError> {
+        let mut backup = client.back_up_tokens().await?;
+        backup.history = backup.history.saturating_sub(1);
+        backup
+            .tokens
+            .retain(|token| token.name == CONFIG_TOKEN_NAME && !token.revoked);
+        if backup.tokens.is_empty() {
+            return Ok(None);
+        }
+        let receipt = client.restore_tokens(&backup).await?;
+        let is_valid = receipt
+            .admin_tokens
+            .iter()
+            .any(|name| name == CONFIG_TOKEN_NAME);
+        Ok((!is_valid).then_some(receipt))
+    }
+
     pub async fn restore_all_tokens(
         &self,
         client: &Client,

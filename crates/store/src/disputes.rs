@@ -11,9 +11,10 @@ use nilhaven_disputes::{MAX_LIST_LENGTH, NoticeId};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::codec::{decode, encode};
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{Operation, Outcome};
-use crate::recovery::history::HistoryRequirement;
+use crate::recovery::history::{HistoryError, HistoryRequirement};
 use crate::report::ReportState;
 use crate::storage::disputes::{
     DisputeChange, DisputeOutcome, MatchedDispute, OwnDispute, Receipt, Table,
@@ -234,6 +235,32 @@ impl Store {
             unix_ms: self.get_unix_ms()?,
         };
         convert_outcome((self.write_operation(Operation::Dispute(Box::new(change)))).await?)
+    }
+
+    /// Returns the encoded own and matched disputes after the position `after`, which is empty for the
+    /// first page, and the position for the next call. Returns `None` after the last page.
+    pub async fn back_up_disputes(
+        &self,
+        after: Vec<u8>,
+    ) -> Result<Option<(Vec<u8>, Vec<u8>)>, StoreError> {
+        let (page, last_key) = self
+            .read_records(move |state| state.read_dispute_page(&after))
+            .await?;
+        Ok((!page.is_empty()).then(|| (encode(&page), last_key)))
+    }
+
+    /// Adds the disputes of a `page` from [`Self::back_up_disputes`], also in a store that is behind.
+    /// The reports of that backup must have been restored.
+    pub async fn restore_disputes(&self, page: &[u8]) -> Result<(), StoreError> {
+        let disputes = decode(page).or(Err(Unavailability::InvalidMessage))?;
+        let operation = Operation::Dispute(Box::new(DisputeChange::Restore(disputes)));
+        match self.check_history() {
+            Err(HistoryError::Behind) => {
+                drop(self.write_while_behind([operation].into_iter()).await?)
+            }
+            _ => drop(self.write_operation(operation).await?),
+        }
+        Ok(())
     }
 
     /// Deletes the rows that are outdated at `proven_ms`, a time that has certainly passed.

@@ -212,8 +212,9 @@ impl Store {
             .await
     }
 
-    pub(crate) fn has_accepted_loss(&self) -> Result<bool, Unavailability> {
-        Ok(get_history_number(get_epoch(&self.inner.node)?) > 0)
+    /// Returns the number of losses that the member had accepted at the last applied entry.
+    pub fn get_history_number(&self) -> Result<u64, Unavailability> {
+        Ok(get_history_number(get_epoch(&self.inner.node)?))
     }
 
     /// Saves reports from a backup in a store that is behind. They count after [`Self::accept_loss`].

@@ -209,6 +209,7 @@ pub(super) fn build_schemas() -> Value {
     let token_backup = json!({
         "owner": describe_type("string", "Identifies the member and its consortium."),
         "tokens": {"type": "array", "maxItems": MAX_TOKENS, "items": reference_schema("HashedToken")},
+        "history": describe_type("integer", "The number of losses that the member had accepted, or absent for 0."),
     });
     let token_receipt = json!({
         "same_owner": describe_type("boolean", "If false, no token has changed."),
@@ -252,7 +253,7 @@ pub(super) fn build_schemas() -> Value {
         "TokenInfo":
             describe_object(json!({"name": name, "scopes": scopes, "revoked": revoked, "expires_at": expiry}), &["expires_at"]),
         "HashedToken": describe_request(hashed_token, &["expires_at"]),
-        "TokenBackup": describe_request(token_backup, &[]),
+        "TokenBackup": describe_request(token_backup, &["history"]),
         "TokenRestoreReceipt": describe_object(token_receipt, &[]),
         "TokenList": describe_object(json!({"tokens": describe_array("TokenInfo")}), &[]),
     })

@@ -6,6 +6,7 @@ mod audit;
 mod backup_keys;
 mod data_management;
 mod diagnosis;
+mod dispute_backup;
 mod disputes;
 mod paths;
 mod schemas;

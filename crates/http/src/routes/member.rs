@@ -15,7 +15,7 @@ use super::reports::recent::has_order;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
-    Request, Router, approvals, audit, backup_keys, erasure, explanations, history,
+    Request, Router, approvals, audit, backup_keys, dispute_backup, erasure, explanations, history,
     manifest_approval, parse_parameters, reject_method, rescoring, tokens,
 };
 use crate::background::join_handler;
@@ -228,6 +228,17 @@ impl<B: MemberBackend> MemberRouter<B> {
                 backup_keys::get_backup_key(&*self.backend, caller, body).await
             }
             (_, "/v1/backup-keys", _) => Ok(reject_method("POST")),
+            (&Method::GET, "/v1/dispute-backup", _) => {
+                authorize(Access::Read(Scope::Admin)).await?;
+                dispute_backup::back_up_disputes(&*self.backend, request.uri()).await
+            }
+            (&Method::POST, "/v1/dispute-backup", _) => {
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Report))
+                    .await?;
+                dispute_backup::restore_disputes(&*self.backend, caller, body).await
+            }
+            (_, "/v1/dispute-backup", _) => Ok(reject_method("GET, HEAD, POST")),
             (&Method::POST, "/v1/loss-acceptances", _) => {
                 let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Admin))

@@ -7,6 +7,7 @@ mod assets;
 mod audit;
 mod authorization;
 mod backup_keys;
+mod dispute_backup;
 mod disputes;
 mod erasure;
 mod explanations;

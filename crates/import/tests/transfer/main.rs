@@ -240,10 +240,15 @@ async fn start_member() -> (Client, SharedMember) {
     let tokens = TokenBackup {
         owner: String::new(),
         tokens: Vec::new(),
+        history: 0,
     };
     let router = Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/backup-keys", post(backup_encryption::get_backup_key))
+        .route(
+            "/v1/dispute-backup",
+            get(Json(nilhaven_api::DisputeBackupPage::default())),
+        )
         .route("/v1/loss-acceptances", post(accept_loss))
         .route("/v1/report-state", get(get_report_state))
         .route("/v1/reports", get(list_reports))

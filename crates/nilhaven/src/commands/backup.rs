@@ -108,8 +108,14 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         Ok(restore_backup(&client, source, keys.as_ref(), concurrency, on_progress).await?)
     })?;
     let new_history = (summary.new_history).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
+    let disputes = match summary.disputes_skipped {
+        true => {
+            "\ndisputes: not restored, because the backup is of another member, consortium or storage key; suspended reports are expired"
+        }
+        false => "",
+    };
     let text = format!(
-        "{}\nretractions: {}{}{}",
+        "{}\nretractions: {}{disputes}{}{}",
         format_outcomes(&summary.reports),
         summary.retractions,
         new_history.unwrap_or_default(),

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
+use crate::disputes::{open_dispute, wait_for_incoming};
 use crate::harness::{
-    TIMEOUT, TestCluster, build_command, build_query, build_report, list_files, wait_until,
+    TIMEOUT, TestCluster, TestDirectory, build_command, build_query, build_report, list_files,
+    wait_until,
 };
 
 const MEMBER: &str = "m01";
@@ -391,4 +393,60 @@ fn restore_on_mismatched_old_disks_fails_without_waiting_for_its_retries() {
         assert!(started_at.elapsed() < Duration::from_secs(60));
         restart_node("old", "new");
     }
+}
+
+fn restore_onto_empty_disks(cluster: &TestCluster) {
+    let directory = TestDirectory::create();
+    let backup = directory.join("backup").display().to_string();
+    run_command(cluster, &["backup", &backup]).unwrap();
+    replace_directories(cluster);
+    wait_for_cause(cluster, BEHIND);
+    let output = run_command(cluster, &["restore", &backup]).unwrap();
+    assert!(!output.contains("not restored"), "{output}");
+}
+
+#[test]
+fn suspended_report_counts_again_when_its_dispute_is_upheld_after_a_restore() {
+    let cluster = TestCluster::start();
+    cluster.save_report(NODES[0], "case-1", &["mule"]);
+    open_dispute(&cluster, "complaint-1", "mule", 3600);
+    let incoming = wait_for_incoming(&cluster, NODES[0], 1);
+    let id = incoming[0]["id"].as_str().unwrap();
+    run_command(&cluster, &["dispute", "suspend", id]).unwrap();
+    run_command(
+        &cluster,
+        &["dispute", "open", "--id", "own-1", "device:other"],
+    )
+    .unwrap();
+    restore_onto_empty_disks(&cluster);
+    assert_eq!(
+        wait_for_incoming(&cluster, NODES[1], 1)[0]["decision"],
+        "suspend"
+    );
+    run_command(&cluster, &["dispute", "get", "own-1"]).unwrap();
+    let read_report = || {
+        cluster
+            .send_until_available(NODES[2], "GET", "/v1/reports/case-1", "")
+            .json
+    };
+    assert_eq!(read_report()["state"], "expired");
+    run_command(&cluster, &["dispute", "uphold", id]).unwrap();
+    assert_eq!(read_report()["state"], "live");
+    assert_eq!(read_report()["expires_at"], Value::Null);
+}
+
+#[test]
+#[should_panic(expected = "the restore has lost the audit log")]
+fn known_issue_audit_log_survives_a_restore_onto_empty_disks() {
+    let cluster = TestCluster::start();
+    cluster.save_report(NODES[0], "case-1", &["mule"]);
+    let has_save = || {
+        let log = cluster
+            .send_until_available(NODES[0], "GET", "/v1/audit", "")
+            .json;
+        (log["entries"].as_array().unwrap().iter()).any(|entry| entry["action"] == "save")
+    };
+    assert!(has_save());
+    restore_onto_empty_disks(&cluster);
+    assert!(has_save(), "the restore has lost the audit log");
 }

@@ -122,6 +122,21 @@ fn restore_keeps_expiry_times_and_does_not_revive_config_as_the_last_admin() {
     let second = run(&first, "token create second --scope=admin");
     run(&second, "token revoke first");
 
+    let token_file = lose_node_files(&cluster);
+    let output = run(config, &format!("restore {backup}"));
+    assert!(
+        output.contains("scope admin: none; set http.recovery_token"),
+        "{output}"
+    );
+    let tokens = std::fs::read_to_string(&token_file).unwrap();
+    assert!(tokens.contains("2200-01-01T00:00:00Z"), "{tokens}");
+    for (token, expected) in [(config, 401), (&first, 401), (&payments, 200)] {
+        assert_eq!(get_status_code(&cluster, token), expected);
+    }
+}
+
+/// Restarts the node without its data and its token file, and returns the path of that.
+fn lose_node_files(cluster: &TestCluster) -> std::path::PathBuf {
     cluster.processes.kill_node(NODE).unwrap();
     let node = cluster.file.find_node(NODE).unwrap();
     std::fs::remove_dir_all(&node.data_dir).unwrap();
@@ -134,14 +149,31 @@ fn restore_keeps_expiry_times_and_does_not_revive_config_as_the_last_admin() {
         let is_behind = history.as_ref().is_ok_and(|history| history == "behind");
         is_behind.then_some(()).ok_or(history)
     });
-    let output = run(config, &format!("restore {backup}"));
-    assert!(
-        output.contains("scope admin: none; set http.recovery_token"),
-        "{output}"
-    );
-    let tokens = std::fs::read_to_string(&token_file).unwrap();
-    assert!(tokens.contains("2200-01-01T00:00:00Z"), "{tokens}");
-    for (token, expected) in [(config, 401), (&first, 401), (&payments, 200)] {
-        assert_eq!(get_status_code(&cluster, token), expected);
+    token_file
+}
+
+#[test]
+fn restore_repeats_a_revocation_of_config_that_followed_the_backup() {
+    for is_token_in_backup in [true, false] {
+        let cluster = start_cluster();
+        let config = cluster.file.get_api_token(NODE).unwrap();
+        let run =
+            |token, line: &str| run_command(&cluster, token, &Vec::from_iter(line.split(' ')));
+        let create_admin = || run(config, "token create operator --scope=admin");
+        let directory = TestDirectory::create();
+        let backup = directory.join("backup").display().to_string();
+        let admin = is_token_in_backup.then(create_admin);
+        run(config, &format!("backup {backup}"));
+        let admin = admin.unwrap_or_else(create_admin);
+        run(&admin, "token revoke config");
+        lose_node_files(&cluster);
+        let output = run(config, &format!("restore {backup}"));
+        assert_eq!(
+            output.contains("set http.recovery_token"),
+            !is_token_in_backup,
+            "{output}"
+        );
+        assert_eq!(get_status_code(&cluster, config), 401);
+        assert_eq!(get_status_code(&cluster, &admin) == 200, is_token_in_backup);
     }
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use crate::Network;
 use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
+use crate::member::dispute_backup::{decrypt_disputes, encrypt_disputes};
 use bytes::Bytes;
 use nilhaven_api::{
     AggregatorLink, AuditEvent, AuditPage, AuditPosition, AuditQuery, Caller, Credential,
@@ -383,6 +384,34 @@ impl MemberBackend for Node {
     ) -> Result<bool, ReportError> {
         self.select_write_path(true).await?;
         (self.store.restore_service_levels(levels).await).map_err(convert_write_error)
+    }
+
+    async fn back_up_disputes(
+        &self,
+        after: Vec<u8>,
+    ) -> Result<nilhaven_api::DisputeBackupPage, Unavailable> {
+        // The export of the reports decides whether an unverified store is accepted.
+        self.check_history_for_read(true).await?;
+        let page = self.store.back_up_disputes(after).await;
+        let (page, last_key) = page.map_err(convert_read_error)?.unzip();
+        let owner = &self.token_backups.owner;
+        Ok(nilhaven_api::DisputeBackupPage {
+            disputes: page.map(|page| encrypt_disputes(&self.storage_keys, owner, &page)),
+            next_after: last_key.map(hex::encode),
+        })
+    }
+
+    async fn restore_disputes(
+        &self,
+        disputes: nilhaven_api::EncryptedDisputes,
+    ) -> Result<bool, ReportError> {
+        self.select_write_path(true).await?;
+        let owner = &self.token_backups.owner;
+        let Some(page) = decrypt_disputes(&self.storage_keys, owner, &disputes) else {
+            return Ok(false);
+        };
+        (self.store.restore_disputes(&page).await).map_err(convert_write_error)?;
+        Ok(true)
     }
 
     async fn restore_retractions(&self, report_ids: Vec<String>) -> Result<(), ReportError> {

@@ -5,6 +5,7 @@ mod backend;
 mod backup_keys;
 mod chunk_scheduler;
 mod declines;
+mod dispute_backup;
 mod disputes;
 mod explanation;
 mod faults;

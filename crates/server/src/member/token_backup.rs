@@ -29,7 +29,8 @@ impl Document for TokenFile {
 /// Saves and restores the tokens of one store.
 pub struct TokenBackups {
     store: Store,
-    owner: String,
+    /// Identifies the member and its consortium.
+    pub owner: String,
     path: PathBuf,
     /// The contents of the file. It is locked during a write.
     written_table: Mutex<TokenTable>,
@@ -92,18 +93,27 @@ impl TokenBackups {
             Ok(()) | Err(HistoryError::NoWitness) => {}
             Err(error) => return Err(error.into()),
         }
-        Ok(self.convert_table(&self.store.read_api_tokens().await?))
+        let table = self.store.read_api_tokens().await?;
+        Ok(TokenBackup {
+            history: self.store.get_history_number()?,
+            ..self.convert_table(&table)
+        })
     }
 
     /// Adds the tokens and revocations of `backup`, unless it has another owner.
     pub async fn restore_backup(
         self: &Arc<Self>,
-        backup: TokenBackup,
+        mut backup: TokenBackup,
     ) -> Result<Result<TokenRestoreReceipt, FieldError>, StoreError> {
         let mut receipt = TokenRestoreReceipt {
             same_owner: backup.owner == self.owner,
             ..TokenRestoreReceipt::default()
         };
+        if self.store.was_config_revoked_since(backup.history).await? {
+            for token in &mut backup.tokens {
+                token.revoked |= token.name == CONFIG_TOKEN_NAME;
+            }
+        }
         let table = match TokenTable::from_hashed_tokens(&backup.tokens) {
             Ok(table) if receipt.same_owner => self.store.restore_api_tokens(table).await?,
             Ok(_) => return Ok(Ok(receipt)),
@@ -133,6 +143,7 @@ impl TokenBackups {
         TokenBackup {
             owner: self.owner.clone(),
             tokens: table.to_hashed_tokens(),
+            history: 0,
         }
     }
 }
@@ -142,7 +153,7 @@ fn read_table(path: &Path, expected_owner: &str) -> anyhow::Result<TokenTable> {
     if !path.try_exists()? {
         return Ok(TokenTable::default());
     }
-    let TokenFile(TokenBackup { owner, tokens }) = TokenFile::read_from(path)?;
+    let TokenFile(TokenBackup { owner, tokens, .. }) = TokenFile::read_from(path)?;
     ensure!(
         owner == expected_owner,
         "its owner is {owner:?}; expected {expected_owner:?}"

@@ -116,7 +116,7 @@ impl Store {
             .change_api_token(holder.name, record.to_creation(hash))
             .await?;
         // After an accepted loss, old disks that pass the history check would refuse to inherit it.
-        if result.is_ok() && self.has_accepted_loss()? {
+        if result.is_ok() && self.get_history_number()? > 0 {
             self.wait_for_witness().await?;
         }
         Ok(result)
@@ -158,6 +158,17 @@ impl Store {
             Ok(()) | Err(HistoryError::Behind) => self.reconcile_api_tokens(restored).await,
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Returns whether the fence has a revocation of `config` in the history `first_history` or a later one.
+    /// The caller's runtime needs a timer.
+    pub async fn was_config_revoked_since(&self, first_history: u64) -> Result<bool, StoreError> {
+        let node = &self.inner.node;
+        let fence = &node.history.fence;
+        tokio::time::timeout(node.get_request_timeout(), fence.wait_for_first_read())
+            .await
+            .map_err(|_| HistoryError::NoWitness)?;
+        Ok(fence.facts.borrow().is_config_revoked_since(first_history))
     }
 
     async fn reconcile_api_tokens(&self, restored: TokenTable) -> Result<TokenTable, StoreError> {

@@ -15,7 +15,7 @@ enum Fact {
     HistoryEnded(u64),
     TokenRevoked(SecretHash),
     /// The token `config` is revoked in this history. It is valid again in a later one, because a
-    /// member that has lost every disk restores its other tokens with it.
+    /// member that has lost every disk restores its other tokens with it. The restore then revokes it.
     ConfigTokenRevoked(u64),
 }
 
@@ -81,10 +81,12 @@ impl Facts {
         if *hash != CONFIG_HASH {
             return self.has_fact(Fact::TokenRevoked(*hash));
         }
-        self.last_check.is_some_and(|check| {
-            (check.store_history..=self.newest_history.max(check.store_history))
-                .any(|history| self.has_fact(Fact::ConfigTokenRevoked(history)))
-        })
+        (self.last_check).is_some_and(|check| self.is_config_revoked_since(check.store_history))
+    }
+
+    pub(crate) fn is_config_revoked_since(&self, first_history: u64) -> bool {
+        (first_history..=self.newest_history.max(first_history))
+            .any(|history| self.has_fact(Fact::ConfigTokenRevoked(history)))
     }
 
     /// Unlike [`Self::is_revoked`], it needs no history check.

@@ -21,6 +21,7 @@ use nilhaven_disputes::{Ballot, Notice, NoticeId, Offer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::dispute_backup::SavedDispute;
 use super::engine::convert_error;
 use super::expiry::CLOCK_TOLERANCE_MS;
 use super::schema::ExpiryEntry;
@@ -94,8 +95,9 @@ pub struct MatchedDispute {
     /// The latest decision.
     pub decision: Option<Decision>,
     /// Whether the first decision was within the review period.
-    is_reviewed: bool,
-    suspensions: Vec<Suspension>,
+    pub(super) is_reviewed: bool,
+    /// After `Suspend`, those that it takes part in; after `Uphold`, those that it has lifted.
+    pub(super) suspensions: Vec<Suspension>,
 }
 
 impl MatchedDispute {
@@ -106,18 +108,20 @@ impl MatchedDispute {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Suspension {
-    report_id: String,
+pub(super) struct Suspension {
+    pub report_id: String,
+    /// The report's revision before the decision. A backup may have read the report that early.
+    pub former_revision: u64,
     /// The expiry that the suspension has set. If the report has another one later, that stays.
-    expires_at_ms: i64,
-    former_expires_at_ms: Option<i64>,
+    pub expires_at_ms: i64,
+    pub former_expires_at_ms: Option<i64>,
 }
 
 /// A report's suspension, which lasts until each of the disputes that asked for it is decided.
 #[derive(Serialize, Deserialize)]
-struct SharedSuspension {
-    suspension: Suspension,
-    dispute_ids: Vec<NoticeId>,
+pub(super) struct SharedSuspension {
+    pub suspension: Suspension,
+    pub dispute_ids: Vec<NoticeId>,
 }
 
 /// An operation on the rows. Repeating one changes nothing.
@@ -135,6 +139,8 @@ pub(crate) enum DisputeChange {
     },
     Freeze(Vec<NoticeId>, Nonce),
     Delete(Vec<(Table, Vec<u8>)>),
+    /// It must follow the restore of the reports.
+    Restore(Vec<SavedDispute>),
 }
 
 impl DisputeChange {
@@ -191,15 +197,25 @@ impl Transaction<'_> {
                 let keys = rows.iter().map(|(table, id)| (table.create_key(id), None));
                 self.pending_rows.extend(keys);
             }
+            DisputeChange::Restore(disputes) => {
+                for dispute in disputes {
+                    self.restore_dispute(dispute)?;
+                }
+                return Ok(DisputeOutcome::Decided);
+            }
         }
         Ok(DisputeOutcome::Applied)
     }
 
-    fn read_row<T: DeserializeOwned>(&self, table: Table, id: &[u8]) -> io::Result<Option<T>> {
+    pub(super) fn read_row<T: DeserializeOwned>(
+        &self,
+        table: Table,
+        id: &[u8],
+    ) -> io::Result<Option<T>> {
         self.read_value(&table.create_key(id))
     }
 
-    fn write_row(&mut self, table: Table, id: &[u8], value: &impl Serialize) {
+    pub(super) fn write_row(&mut self, table: Table, id: &[u8], value: &impl Serialize) {
         (self.pending_rows).insert(table.create_key(id), Some(encode(value)));
     }
 
@@ -248,7 +264,9 @@ impl Transaction<'_> {
         let token = self.read_row(Table::Unresolved, &id)?;
         let receipt = self.read_row(Table::Receipt, &id)?;
         (self.pending_rows).insert(Table::Unresolved.create_key(&id), None);
-        if let Some((token, receipt)) = token.zip(receipt).filter(|_| !report_ids.is_empty()) {
+        let is_restored = (self.read_row::<MatchedDispute>(Table::Matched, &id)?).is_some();
+        let is_new = !report_ids.is_empty() && !is_restored;
+        if let Some((token, receipt)) = token.zip(receipt).filter(|_| is_new) {
             let dispute = MatchedDispute {
                 receipt: Receipt {
                     ballot: None,
@@ -278,7 +296,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn decide_dispute(
+    pub(super) fn decide_dispute(
         &mut self,
         NoticeId(id): NoticeId,
         decision: Decision,
@@ -312,7 +330,7 @@ impl Transaction<'_> {
             }
             Decision::Uphold => {
                 for suspension in ended_suspensions {
-                    self.lift_suspension(&suspension)?;
+                    (dispute.suspensions).extend(self.lift_suspension(suspension)?);
                 }
             }
             Decision::Retract => {
@@ -340,7 +358,7 @@ impl Transaction<'_> {
         Ok(reports)
     }
 
-    fn read_live_or_expired_report(
+    pub(super) fn read_live_or_expired_report(
         &self,
         report_id: &str,
     ) -> io::Result<Option<(StoredReport, ReportState)>> {
@@ -370,6 +388,7 @@ impl Transaction<'_> {
                 SharedSuspension {
                     suspension: Suspension {
                         report_id: content.report_id.clone(),
+                        former_revision: content.revision,
                         expires_at_ms,
                         former_expires_at_ms: content.expires_at_ms,
                     },
@@ -401,18 +420,21 @@ impl Transaction<'_> {
         Ok(Some(shared.suspension))
     }
 
-    fn lift_suspension(&mut self, suspension: &Suspension) -> io::Result<()> {
+    /// Returns `None` if the report has another expiry by now.
+    fn lift_suspension(&mut self, mut suspension: Suspension) -> io::Result<Option<Suspension>> {
         match self.read_live_or_expired_report(&suspension.report_id)? {
             Some((report, state))
                 if report.content.expires_at_ms == Some(suspension.expires_at_ms) =>
             {
-                self.replace_expiry(&report, state, suspension.former_expires_at_ms)
+                self.replace_expiry(&report, state, suspension.former_expires_at_ms)?;
+                suspension.former_revision = report.content.revision;
+                Ok(Some(suspension))
             }
-            _ => Ok(()),
+            _ => Ok(None),
         }
     }
 
-    fn replace_expiry(
+    pub(super) fn replace_expiry(
         &mut self,
         saved: &StoredReport,
         state: ReportState,
@@ -428,7 +450,7 @@ impl Transaction<'_> {
 impl State {
     /// Returns the positions in expiry order of the reports that are suspended.
     pub(crate) fn list_suspended_reports(&self) -> io::Result<BTreeSet<ExpiryEntry>> {
-        let is_suspended = |dispute: &MatchedDispute| !dispute.suspensions.is_empty();
+        let is_suspended = |dispute: &MatchedDispute| dispute.decision == Some(Decision::Suspend);
         let rows = self.list_dispute_rows(Table::Matched, &[], usize::MAX, is_suspended)?;
         let suspensions = rows
             .into_iter()

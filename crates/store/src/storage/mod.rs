@@ -5,6 +5,7 @@ pub(crate) mod approvals;
 pub(crate) mod audit;
 mod batch_sequence;
 pub(crate) mod directory;
+pub(crate) mod dispute_backup;
 pub(crate) mod disputes;
 mod encryption;
 mod engine;

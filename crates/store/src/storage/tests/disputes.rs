@@ -326,3 +326,107 @@ async fn report_stays_suspended_until_its_last_dispute_is_upheld() {
         assert_eq!(machine.read_report("a").1, EXPIRY_MS);
     }
 }
+
+impl Machine {
+    fn back_up_reports(&self) -> Vec<Operation> {
+        let state = self.storage.machine.get_current().state;
+        let records = state.read_reports(None, 10, usize::MAX).unwrap();
+        let convert_record = |record: crate::report::ReportRecord| match record.report {
+            Some(report) => Operation::Save(report),
+            None => Operation::Retract {
+                report_id: record.report_id,
+            },
+        };
+        records.into_iter().map(convert_record).collect()
+    }
+
+    fn back_up_disputes(&self) -> Vec<Operation> {
+        let state = self.storage.machine.get_current().state;
+        let (mut operations, mut after) = (Vec::new(), Vec::new());
+        loop {
+            let page;
+            (page, after) = state.read_dispute_page(&after).unwrap();
+            if page.is_empty() {
+                return operations;
+            }
+            operations.push(Operation::Dispute(Box::new(DisputeChange::Restore(page))));
+        }
+    }
+
+    fn restore_backup(&mut self, backup: &[Operation]) {
+        for operation in backup {
+            self.apply_operation(operation.clone());
+        }
+    }
+}
+
+#[tokio::test]
+async fn restore_repeats_each_decision_that_followed_the_backup_of_the_reports() {
+    use Decision::*;
+    for last in [Uphold, Retract] {
+        let decisions = [(0, Suspend), (1, Suspend), (0, Uphold), (1, last)];
+        for (reports_step, disputes_step) in
+            (0..=4).flat_map(|end| (0..=end).map(move |start| (start, end)))
+        {
+            let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
+            let ids = [0, 1].map(|number| source.receive_dispute(number));
+            let decide = |machine: &mut Machine, decisions: &[(usize, Decision)]| {
+                for &(index, decision) in decisions {
+                    assert_eq!(
+                        machine.decide_dispute(ids[index], decision, NOW_MS),
+                        Decided
+                    );
+                }
+            };
+            decide(&mut source, &decisions[..reports_step]);
+            let mut backup = source.back_up_reports();
+            decide(&mut source, &decisions[reports_step..disputes_step]);
+            backup.extend(source.back_up_disputes());
+            // The last restore must not undo the later decisions.
+            for later in [&[][..], &[], &decisions[disputes_step..], &[]] {
+                restored.restore_backup(&backup);
+                decide(&mut source, later);
+                decide(&mut restored, later);
+                let context = format!("{last:?} {reports_step} {disputes_step}");
+                assert_eq!(
+                    restored.read_report("a"),
+                    source.read_report("a"),
+                    "{context}"
+                );
+                assert_eq!(restored.is_flagged(), source.is_flagged(), "{context}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn restore_keeps_ballots_and_own_disputes_of_several_pages() {
+    let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
+    let id = source.receive_dispute(0);
+    let ballot = source.freeze_ballot(id, 1);
+    let disputes =
+        Vec::from_iter((0..1000).map(|day| create_dispute(day, NOW_MS + i64::from(day) * DAY_MS)));
+    for dispute in &disputes {
+        source.apply_change(DisputeChange::Open(dispute.clone()));
+    }
+    let backup = source.back_up_disputes();
+    assert!(backup.len() > 1);
+    restored.restore_backup(&backup);
+    assert_eq!(restored.freeze_ballot(id, 2), ballot);
+    for dispute in disputes {
+        assert_eq!(
+            restored.read_row::<OwnDispute>(Table::Own, dispute.dispute_id.as_bytes()),
+            dispute
+        );
+    }
+}
+
+/// A page of a backup is a list of the variant's number, the dispute's row, and its optional receipt.
+#[test]
+fn dispute_page_matches_the_version_3_backup() {
+    let lines = include_str!("../../../tests/fixtures/disputes-v4.hex").lines();
+    let [_, own, receipt, matched] = Vec::from_iter(lines).try_into().unwrap();
+    let page = hex::decode(format!("0201{matched}01{receipt}00{own}")).unwrap();
+    let disputes: Vec<crate::storage::dispute_backup::SavedDispute> = decode(&page).unwrap();
+    assert_eq!(encode(&disputes), page);
+}
