@@ -75,7 +75,7 @@ pub use report::{
 };
 pub use status::{Role, StoreStatus};
 pub use storage::disputes::{DisputeOutcome, MatchedDispute, OwnDispute, Receipt};
-pub use storage::initial::{Filler, build_initial_state, copy_initial_state};
+pub use storage::initial::{Filler, build_initial_state, copy_initial_state, stream_initial_state};
 pub use storage::shards::{BUCKET_COUNT, ShardLabel};
 pub use store::{MAX_EXPORT_PAGE_SIZE, Store};
 pub use timekeeping::TimeRangeSource;

@@ -88,6 +88,34 @@ fn history_has_the_requested_size_overlap_and_skew() {
 }
 
 #[test]
+fn individual_reports_are_in_id_order_and_match_the_holdings() {
+    let overrides = ["history.identifiers=600_000", "history.lifetime_days=10"];
+    let history = History::new(1, 40, &load_peak(&overrides).history);
+    assert_eq!(history.get_block_count(), 2);
+    let reports = Vec::from_iter((0..2).flat_map(|block| history.list_reports(3, block, 20_000)));
+    assert!(reports.is_sorted_by(|left, right| left.report_id < right.report_id));
+    let mut pairs = HashSet::new();
+    for report in &reports {
+        for &index in &report.indexes {
+            assert!(pairs.insert((index, report.profile)));
+            assert_eq!(
+                report.expires_at_ms,
+                history.get_expiry_ms(3, index, report.profile, 20_000)
+            );
+        }
+    }
+    assert_within_percent(pairs.len() as f64 / reports.len() as f64, 2.0, 2.0);
+    let mut holdings = Vec::new();
+    for index in 0..history.get_identifier_count() {
+        history.list_holdings(index, &mut holdings);
+        for holding in holdings.iter().filter(|holding| holding.member == 3) {
+            assert!((holding.iter_profiles()).all(|profile| pairs.remove(&(index, profile))));
+        }
+    }
+    assert!(pairs.is_empty());
+}
+
+#[test]
 fn large_history_is_mostly_filler() {
     let history = History::new(
         1,

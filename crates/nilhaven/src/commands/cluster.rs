@@ -249,6 +249,7 @@ fn load_history(
         identifiers: args.identifiers,
         member_skew: 0.8,
         overlap: 0.15,
+        lifetime_days: None,
     };
     nilhaven_bench::load_history(prepared, args.seed, &history, is_selected)
         .context("cannot load the synthetic history")

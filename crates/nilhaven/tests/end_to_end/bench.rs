@@ -169,6 +169,14 @@ fn shards_drive_a_cluster_that_was_started_separately() {
 }
 
 #[test]
+fn history_of_individual_reports_is_counted_until_it_expires() {
+    run_separately(
+        "--set history.lifetime_days=2 --set queries.flagged_fraction=0.5",
+        "",
+    );
+}
+
+#[test]
 fn nodes_on_separate_machines_apply_the_scoring_delays() {
     let overrides = "--set scoring.median_ms=30 --set scoring.sigma=0";
     let summary = run_separately(overrides, " --scoring-services");

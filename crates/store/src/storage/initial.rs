@@ -1,35 +1,28 @@
 //! Writes synthetic history straight into the data directories of a group that has never run.
 
-use std::borrow::Cow;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fjall::Slice;
-use itertools::Itertools;
 use nilhaven_api::Category;
 use nilhaven_crypto::Token;
 use nilhaven_crypto::storage::StorageKeys;
-use nilhaven_identifier::NORMALIZATION_VERSION;
 use nilhaven_index::{Features, Index};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::directory::{DataDirectory, sync_path};
 use super::engine::open_database;
-use super::erasure::Erasure;
-use super::schema::{
-    ERASURE_KEY, ExpiryEntry, NORMALIZATION_KEY, PROGRESS_KEY, Progress, Record, create_leader_key,
-    create_report_key, create_tally_key,
+use super::initial_rows::{ReportDigest, Row};
+use super::state::{
+    INDEX_DIRECTORY, RECORDS, RECORDS_DIRECTORY, State, convert_index_error, encode_marker,
 };
-use super::search::{create_search_key, hash_identifier};
-use super::state::{INDEX_DIRECTORY, RECORDS_DIRECTORY, State, convert_index_error, encode_marker};
-use super::tally::Tally;
 use crate::codec::encode;
 use crate::error::StoreError;
 use crate::raft_types::{LogId, RaftId, create_log_id};
-use crate::report::{ReportState, StoredReport};
+use crate::report::StoredReport;
 
 /// Confirmation times of filler tokens: the years 2024 to 2026.
 const FILLER_CONFIRMED_UNIX_S: std::ops::Range<i64> = 1_704_067_200..1_798_761_600;
@@ -87,9 +80,19 @@ pub fn build_initial_state(
             ),
         });
     }
+    stream_initial_state(data_directories, keys, reports.into_iter(), filler)
+}
+
+/// Like [`build_initial_state`], for more `reports` than fit in memory. Their IDs must be ascending.
+pub fn stream_initial_state(
+    data_directories: &[PathBuf],
+    keys: &StorageKeys,
+    mut reports: impl Iterator<Item = StoredReport>,
+    filler: Option<Filler>,
+) -> Result<(), StoreError> {
     let mut built_state: Option<PathBuf> = None;
     for path in data_directories {
-        let create_replica = || {
+        let mut create_replica = || {
             let directory = DataDirectory::open(path, Arc::new(keys.clone()))?;
             if directory.find_state()?.is_some() || directory.get_log_path().try_exists()? {
                 return Err(io::Error::new(
@@ -103,7 +106,7 @@ pub fn build_initial_state(
                 None => write_state(
                     incoming.path(),
                     keys,
-                    &reports,
+                    &mut reports,
                     filler.unwrap_or(Filler { seed: 0, count: 0 }),
                 )?,
             }
@@ -121,95 +124,23 @@ pub fn build_initial_state(
 fn write_state(
     path: &Path,
     keys: &StorageKeys,
-    reports: &[StoredReport],
+    reports: impl Iterator<Item = StoredReport>,
     filler: Filler,
 ) -> io::Result<()> {
-    let mut postings = Vec::new();
-    for report in reports {
-        let features = report.to_features();
-        postings.extend(
-            report
-                .list_distinct_tokens()
-                .into_iter()
-                .map(|token| (token, features)),
-        );
-    }
-    postings.sort_unstable_by_key(|(token, _)| u128::from_be_bytes(token.0));
-
-    let expiries: Vec<_> = reports
-        .iter()
-        .filter_map(ExpiryEntry::from_report)
-        .sorted()
-        .collect();
-    let applied = derive_log_id(&postings, filler);
-    let progress = Progress {
-        applied: Some(applied),
-        live_report_count: reports.len() as u64,
-        next_expiry_ms: expiries.first().map(|entry| entry.expires_at_ms),
-        ..Progress::default()
-    };
-    let report_rows = reports.iter().map(|report| {
-        let record = Record {
-            state: ReportState::Live,
-            report: Some(Cow::Borrowed(report)),
-            is_erased: false,
-        };
-        (
-            create_report_key(&report.content.report_id),
-            record.encode(),
-        )
-    });
-    let tally_rows = postings
-        .chunk_by(|left, right| left.0 == right.0)
-        .filter(|group| group.len() > 1)
-        .map(|group| {
-            let mut tally = Tally::default();
-            group
-                .iter()
-                .for_each(|(_, features)| tally.add_report(features));
-            (create_tally_key(&group[0].0), encode(&tally))
-        });
-    let mut identifiers = reports
-        .iter()
-        .flat_map(|report| &report.content.identifiers);
-    let is_outdated = identifiers.any(|identifier| {
-        identifier.resolve_alias().is_some() || identifier.resolve_device_form().is_some()
-    });
-    let normalization_version = if is_outdated {
-        1
-    } else {
-        NORMALIZATION_VERSION
-    };
-    let search_key = &keys.derive_search_key();
-    // The reports are in ID order, so this is the order of the keys.
-    let search_rows = reports
-        .iter()
-        .enumerate()
-        .flat_map(|(position, report)| {
-            let identifiers = report.content.identifiers.iter();
-            identifiers.map(move |identifier| (hash_identifier(search_key, identifier), position))
-        })
-        .sorted_unstable()
-        .dedup()
-        .map(|(hash, position)| {
-            let report_id = reports[position].content.report_id.as_bytes();
-            (create_search_key(hash, report_id), Vec::new())
-        });
-    let rows = expiries
-        .iter()
-        .map(|entry| (entry.to_key(), Vec::new()))
-        .chain([
-            (create_leader_key(applied.index), encode(&applied)),
-            (NORMALIZATION_KEY.to_vec(), encode(&normalization_version)),
-            (PROGRESS_KEY.to_vec(), encode(&progress)),
-        ])
-        .chain(report_rows)
-        .chain(search_rows)
-        .chain(tally_rows)
-        .chain([(ERASURE_KEY.to_vec(), encode(&Erasure::default()))])
-        .map(|(key, value)| (Slice::from(key), Slice::from(value)));
-    State::build_records(path, keys, rows)?;
-    let tokens = postings.into_iter().chain(filler.generate_tokens());
+    let convert_row = |(key, value): Row| (Slice::from(key), Slice::from(value));
+    let (search_key, mut digest) = (keys.derive_search_key(), ReportDigest::default());
+    let version = State::create_records(path, keys)?;
+    let records = reports.map(|report| digest.add_report(&search_key, &report).map(convert_row));
+    // The three key ranges are disjoint, so the engine does not merge their tables.
+    version.keyspaces[RECORDS].ingest_rows(records)?;
+    digest.sort_entries();
+    version.keyspaces[RECORDS].ingest_rows(digest.iter_trailing_rows().map(convert_row).map(Ok))?;
+    let applied = derive_log_id(&digest.postings, filler);
+    State::finish_records(version, digest.iter_leading_rows(applied).map(convert_row))?;
+    let tokens = digest
+        .into_postings()
+        .into_iter()
+        .chain(filler.generate_tokens());
     Index::build(
         path.join(INDEX_DIRECTORY),
         tokens,

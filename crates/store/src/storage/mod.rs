@@ -13,6 +13,7 @@ mod engine_check;
 mod erasure;
 pub(crate) mod expiry;
 pub(crate) mod initial;
+mod initial_rows;
 pub(crate) mod level_rules;
 pub(crate) mod log;
 mod log_database;

@@ -159,8 +159,24 @@ impl State {
         keys: &StorageKeys,
         records: impl Iterator<Item = (Slice, Slice)>,
     ) -> io::Result<()> {
-        let path = path.join(RECORDS_DIRECTORY);
-        let version = DatabaseVersion::create(&path, STATE_KEYSPACES, 1 << 20, keys)?;
+        Self::finish_records(Self::create_records(path, keys)?, records)
+    }
+
+    /// Creates the empty database of a new state in `path`.
+    pub(super) fn create_records(path: &Path, keys: &StorageKeys) -> io::Result<DatabaseVersion> {
+        DatabaseVersion::create(
+            &path.join(RECORDS_DIRECTORY),
+            STATE_KEYSPACES,
+            1 << 20,
+            keys,
+        )
+    }
+
+    /// Durably adds `records`, which include the progress, in ascending order, and closes `version`.
+    pub(super) fn finish_records(
+        version: DatabaseVersion,
+        records: impl Iterator<Item = (Slice, Slice)>,
+    ) -> io::Result<()> {
         let mut end_row = None;
         version.keyspaces[RECORDS].ingest_rows(records.map(|(key, value)| {
             if key == PROGRESS_KEY {

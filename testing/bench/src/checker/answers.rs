@@ -230,7 +230,15 @@ impl AnswerChecker<'_> {
                 let levels = holdings
                     .into_iter()
                     .filter(|holding| set.contains(holding.member))
-                    .map(|holding| (holding.member, self.levels.score_holding(holding)));
+                    .filter_map(|holding| {
+                        let range = (self.levels).score_holding(
+                            &self.traffic.history,
+                            key.get_index(),
+                            holding,
+                            window,
+                        )?;
+                        Some((holding.member, range))
+                    });
                 (ViolationKind::WrongVerdict, levels.collect())
             }
             Namespace::Reported | Namespace::Hot => {

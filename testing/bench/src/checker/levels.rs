@@ -10,13 +10,15 @@ use nilhaven_scoring::{BuiltInScorer, convert_to_unix_day};
 
 use super::Rules;
 use crate::record::{ReportRecord, VISIBILITY_LIMIT_US};
-use crate::workload::{Holding, IdentifierKey, Interval, ReportProfile, Traffic};
+use crate::workload::{History, Holding, IdentifierKey, Interval, ReportProfile, Traffic};
 use crate::{BenchError, QueryIds};
 
 /// How long after the run a level may be dated: retries, probes and the tolerated clock skew.
 const DATE_MARGIN_MS: u64 = 60_000;
 /// How long before the run a level may be dated. It has the date of its shard, which is rebuilt about once an hour.
 const MAX_SHARD_AGE_MS: u64 = 2 * 3_600_000;
+/// The tolerated difference between the wall clocks of a member and of the run.
+const EXPIRY_CLOCK_ERROR_MS: u64 = 1000;
 /// The time of an event that did not happen. Adding a delay to it does not overflow.
 const NEVER_US: u64 = u64::MAX / 2;
 
@@ -81,6 +83,7 @@ struct ReportTimeline {
 pub(super) struct LevelModel {
     scorers: Vec<BuiltInScorer>,
     reference_unix_day: u32,
+    query_ids: QueryIds,
     /// The first and the last possible date of a level. A level never rises with the date.
     days: [u32; 2],
     timelines: HashMap<IdentifierKey, BTreeMap<u16, ReportTimeline>>,
@@ -102,6 +105,7 @@ impl LevelModel {
                 .map(BuiltInScorer::new)
                 .collect::<Result<_, _>>()?,
             reference_unix_day: rules.reference_unix_day,
+            query_ids,
             days: [
                 query_ids.start_unix_ms.saturating_sub(MAX_SHARD_AGE_MS),
                 end_unix_ms + DATE_MARGIN_MS,
@@ -121,12 +125,8 @@ impl LevelModel {
 
     fn add_report(&mut self, traffic: &Traffic, record: &ReportRecord) {
         let planned = &traffic.reports[record.index as usize];
-        let features = self.derive_features(planned.profile);
         let acknowledged_us = record.acknowledged_us.unwrap_or(NEVER_US);
-        let report = ReportSet {
-            features,
-            min_single_level: self.score_features(planned.member, features)[0],
-        };
+        let report = self.create_report_set(planned.member, planned.profile);
         let timeline = self
             .timelines
             .entry(planned.identifier)
@@ -161,13 +161,17 @@ impl LevelModel {
         }
     }
 
-    fn derive_features(&self, profile: ReportProfile) -> Features {
+    fn create_report_set(&self, member: u16, profile: ReportProfile) -> ReportSet {
         let confirmed_unix_s = profile.get_confirmed_unix_s(self.reference_unix_day);
-        Features::from_report(
+        let features = Features::from_report(
             profile.get_category_index(),
             confirmed_unix_s,
             profile.get_amount_minor(),
-        )
+        );
+        ReportSet {
+            features,
+            min_single_level: self.score_features(member, features)[0],
+        }
     }
 
     /// Returns the lowest and the highest level over the dates of the run.
@@ -179,18 +183,28 @@ impl LevelModel {
         })
     }
 
-    pub(super) fn score_holding(&self, holding: Holding) -> LevelRange {
-        let features = holding
-            .iter_profiles()
-            .map(|profile| self.derive_features(profile))
-            .reduce(Features::merge);
-        let [min, max] =
-            self.score_features(holding.member, features.expect("a holding has a report"));
-        LevelRange {
-            min,
-            max,
-            is_optional: false,
-        }
+    /// Returns `None` if no report of `holding`, on the identifier at `index`, can count in `window`.
+    pub(super) fn score_holding(
+        &self,
+        history: &History,
+        index: u64,
+        holding: Holding,
+        window: Interval,
+    ) -> Option<LevelRange> {
+        let merge_unexpired = |unix_ms: u64| {
+            let profiles = holding.iter_profiles().filter(|&profile| {
+                (history.get_expiry_ms(holding.member, index, profile, self.reference_unix_day))
+                    .is_none_or(|expiry_ms| expiry_ms > unix_ms as i64)
+            });
+            let sets = profiles.map(|profile| self.create_report_set(holding.member, profile));
+            sets.reduce(|left, right| merge_sets(Some(left), right))
+        };
+        let [start_ms, end_ms] = [window.start_us, window.end_us]
+            .map(|time_us| self.query_ids.convert_to_unix_ms(time_us));
+        let certain = merge_unexpired(end_ms + EXPIRY_CLOCK_ERROR_MS);
+        let possible =
+            merge_unexpired(start_ms - VISIBILITY_LIMIT_US / 1000 - EXPIRY_CLOCK_ERROR_MS);
+        Some(self.score_sets(holding.member, certain, possible?))
     }
 
     /// Returns whether a report on `key` that is never retracted was acknowledged by `time_us`.
@@ -239,14 +253,22 @@ impl LevelModel {
                 possible = Some(merge_sets(possible, retracted.report));
             }
         }
-        let possible = possible?;
-        Some(LevelRange {
+        Some(self.score_sets(member, certain, possible?))
+    }
+
+    fn score_sets(
+        &self,
+        member: u16,
+        certain: Option<ReportSet>,
+        possible: ReportSet,
+    ) -> LevelRange {
+        LevelRange {
             min: certain.map_or(possible.min_single_level, |set| {
                 self.score_features(member, set.features)[0]
             }),
             max: self.score_features(member, possible.features)[1],
             is_optional: certain.is_none(),
-        })
+        }
     }
 }
 

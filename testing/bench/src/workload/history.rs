@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::HistorySpec;
 use super::random::{Generator, MemberDistribution, Purpose, create_generator};
 
-/// The largest history in which every identifier is tokenized.
+/// The largest history without `lifetime_days` in which every identifier is tokenized.
 pub const MAX_TOKENIZED_PAIRS: u64 = 50_000_000;
 /// How many pairs of a larger history are tokenized. Queries name only those; the rest are random tokens.
 const TOKENIZED_PAIRS_WITH_FILLER: u64 = 5_000_000;
@@ -88,7 +88,8 @@ impl Holding {
 /// The flagged identifiers of all members before a run.
 #[derive(Clone, Debug)]
 pub struct History {
-    seed: u64,
+    pub(super) seed: u64,
+    pub(super) lifetime_days: Option<u16>,
     member_count: u16,
     overlap: f64,
     holders: MemberDistribution,
@@ -99,16 +100,18 @@ pub struct History {
 impl History {
     /// Creates the history of `member_count` members. Panics if `member_count` is 0.
     pub fn new(seed: u64, member_count: u16, spec: &HistorySpec) -> Self {
-        let tokenized_pairs = if spec.identifiers > MAX_TOKENIZED_PAIRS {
-            TOKENIZED_PAIRS_WITH_FILLER
-        } else {
-            spec.identifiers
-        };
+        let tokenized_pairs =
+            if spec.identifiers > MAX_TOKENIZED_PAIRS && spec.lifetime_days.is_none() {
+                TOKENIZED_PAIRS_WITH_FILLER
+            } else {
+                spec.identifiers
+            };
         let overlap = if member_count > 1 { spec.overlap } else { 0.0 };
         let mean_shared_holders = f64::from(2 + MAX_HOLDERS.min(member_count)) / 2.0;
         let mean_holders = 1.0 - overlap + overlap * mean_shared_holders;
         Self {
             seed,
+            lifetime_days: spec.lifetime_days,
             member_count,
             overlap,
             holders: MemberDistribution::new((0..member_count).collect(), spec.member_skew)

@@ -6,6 +6,7 @@
 mod event;
 mod file;
 mod history;
+mod history_reports;
 mod identifiers;
 mod plan;
 mod random;
@@ -17,6 +18,7 @@ mod validation;
 pub use event::{Direction, Disk, Event, EventKind, Role};
 pub use file::{WorkloadError, load_workload};
 pub use history::{History, Holding, MAX_TOKENIZED_PAIRS, ReportProfile};
+pub use history_reports::HistoryReport;
 pub use identifiers::{IdentifierKey, Namespace};
 pub use plan::{EventPlan, Interval, PlannedEvent, Target};
 pub use reports::PlannedReport;

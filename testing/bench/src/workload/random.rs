@@ -17,6 +17,8 @@ pub(super) enum Purpose {
     QueryArrivals,
     QueryContent,
     Reports,
+    ExpiryTimes,
+    ReportIds,
 }
 
 pub(super) fn create_generator(seed: u64, purpose: Purpose, index: u64) -> Generator {

@@ -95,6 +95,10 @@ pub struct HistorySpec {
     pub member_skew: f64,
     /// Fraction of flagged identifiers that 2 to 10 members hold.
     pub overlap: f64,
+    /// Stores the history as an import does: individual reports, most of which expire within this many days.
+    /// Without it, a few large reports give the same index from less disk and time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lifetime_days: Option<u16>,
 }
 
 /// The `[network]` table.

@@ -107,6 +107,9 @@ impl Workload {
         )?;
         check_range("history.member_skew", history.member_skew, SKEW)?;
         check_range("history.overlap", history.overlap, FRACTION)?;
+        if let Some(days) = history.lifetime_days {
+            check_range("history.lifetime_days", days, 1..=u16::MAX)?;
+        }
         check_bounds("network.rtt_ms", network.rtt_ms)?;
         check_range("network.jitter_ms", network.jitter_ms, MILLISECONDS)?;
         Site::validate_matrix(&network.sites).or_else(|reason| reject("network.sites", reason))?;

@@ -9,6 +9,7 @@ mod disputes;
 mod encryption;
 mod erasure;
 mod formats;
+mod initial;
 mod large_transactions;
 mod recent;
 mod reference;

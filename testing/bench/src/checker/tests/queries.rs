@@ -214,6 +214,58 @@ fn flag_on_an_unflagged_identifier_is_a_wrong_verdict() {
 }
 
 #[test]
+fn history_report_counts_only_until_it_expires() {
+    let create_scenario = || {
+        let mut scenario = Scenario::new(1.0);
+        scenario.traffic.workload.history.lifetime_days = Some(1);
+        scenario.traffic = Traffic::new(scenario.traffic.workload, 0);
+        scenario
+    };
+    let (traffic, mut holdings) = (create_scenario().traffic, Vec::new());
+    let run_start_ms = 20_000 * 86_400_000 + 3_600_000;
+    let arrivals = (0..).map(|sequence| Arrival {
+        time_us: 0,
+        sequence,
+        stream: 0,
+        member: 0,
+    });
+    let find_single_expiry = |arrival| {
+        let index = traffic.plan_query(arrival).get_identifiers()[0].get_index();
+        traffic.history.list_holdings(index, &mut holdings);
+        let [profile] = Vec::from_iter(holdings[0].iter_profiles())[..] else {
+            return None;
+        };
+        let time_ms =
+            (traffic.history).get_expiry_ms(holdings[0].member, index, profile, 20_000)?;
+        let offset_ms = time_ms - run_start_ms;
+        (10_000..50_000)
+            .contains(&offset_ms)
+            .then_some((arrival, offset_ms))
+    };
+    let (arrival, expiry_ms) = arrivals
+        .take(1_000_000)
+        .find_map(find_single_expiry)
+        .unwrap();
+    for (delay_ms, flagged_by, expected_count) in [
+        (-2_000, 1, 0),
+        (-2_000, 0, 1),
+        (3_000, 1, 0),
+        (3_000, 0, 0),
+        (7_000, 1, 1),
+        (7_000, 0, 0),
+    ] {
+        let (mut scenario, time_us) = (create_scenario(), (expiry_ms + delay_ms) as u64 * 1000);
+        let outcome = create_verdict(8, flagged_by, flagged_by);
+        scenario.add_decided_query(Arrival { time_us, ..arrival }, &[], outcome);
+        let violation_count = scenario.check_history().count_violations();
+        assert_eq!(
+            violation_count, expected_count,
+            "{delay_ms} ms, {flagged_by}"
+        );
+    }
+}
+
+#[test]
 fn history_counts_exactly_when_its_holder_is_in_the_set() {
     let arrival = Arrival {
         time_us: 1_000_000,

@@ -1,5 +1,7 @@
 //! Writes the synthetic history into members' stores, offline.
 
+mod individual;
+
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -142,12 +144,20 @@ pub(crate) fn build_stores(
     if directories.iter().all(Vec::is_empty) {
         return Ok(());
     }
-    let key = &cluster.get_combined_key()?;
     let history = History::new(
         parameters.seed,
         directories.len() as u16,
         &parameters.history,
     );
+    if parameters.history.lifetime_days.is_some() {
+        return individual::build_stores(
+            &history,
+            parameters.reference_unix_day,
+            cluster,
+            directories,
+        );
+    }
+    let key = &cluster.get_combined_key()?;
     let chunk_count = history.get_identifier_count().div_ceil(CHUNK_IDENTIFIERS);
     let chunks: Vec<Chunk> = (0..chunk_count)
         .into_par_iter()
@@ -190,7 +200,7 @@ impl Chunk {
         directories: &[Vec<PathBuf>],
     ) -> Self {
         let (mut identifiers, mut holdings) = (Vec::new(), vec![Vec::new(); directories.len()]);
-        let (mut holders, mut value) = (Vec::new(), String::new());
+        let mut holders = Vec::new();
         let start = chunk_index * CHUNK_IDENTIFIERS;
         for index in start
             ..history
@@ -205,13 +215,7 @@ impl Chunk {
             for &holding in &holders {
                 holdings[usize::from(holding.member)].push((identifiers.len() as u16, holding));
             }
-            let identifier = IdentifierKey::new(Namespace::History, index);
-            value.clear();
-            identifier.write_value(&mut value);
-            identifiers.push(
-                normalize(identifier.get_type(), &value, None)
-                    .expect("synthetic identifiers are valid"),
-            );
+            identifiers.push(normalize_identifier(index));
         }
         let inputs: Vec<&[u8]> = identifiers
             .iter()
@@ -225,6 +229,12 @@ impl Chunk {
     }
 }
 
+fn normalize_identifier(index: u64) -> NormalizedIdentifier {
+    let (identifier, mut value) = (IdentifierKey::new(Namespace::History, index), String::new());
+    identifier.write_value(&mut value);
+    normalize(identifier.get_type(), &value, None).expect("synthetic identifiers are valid")
+}
+
 /// Groups one member's holdings into reports of one profile each.
 fn collect_reports(chunks: &[Chunk], member: usize, reference_unix_day: u32) -> Vec<StoredReport> {
     let mut reports: Vec<StoredReport> = Vec::new();
@@ -235,7 +245,7 @@ fn collect_reports(chunks: &[Chunk], member: usize, reference_unix_day: u32) -> 
                 let open_report = &mut open_reports[usize::from(profile.get_index())];
                 let report_index = *open_report.get_or_insert_with(|| {
                     reports.push(create_empty_report(
-                        reports.len(),
+                        format!("history-{:08}", reports.len()),
                         profile,
                         reference_unix_day,
                     ));
@@ -257,12 +267,12 @@ fn collect_reports(chunks: &[Chunk], member: usize, reference_unix_day: u32) -> 
 }
 
 fn create_empty_report(
-    index: usize,
+    report_id: String,
     profile: ReportProfile,
     reference_unix_day: u32,
 ) -> StoredReport {
     let content = ValidReport {
-        report_id: format!("history-{index:08}"),
+        report_id,
         identifiers: Vec::new(),
         category: Category::ALL[usize::from(profile.get_category_index())],
         confirmed_at_ms: profile.get_confirmed_unix_s(reference_unix_day) * 1000,
