@@ -60,3 +60,13 @@ def test_a_closed_pipe_is_ignored_and_a_full_disk_is_an_error(run_command, clust
         assert result.returncode == 0, result.stderr
         result = run_command(*arguments, stdout=full_disk)
         assert result.returncode == 1 and "cannot write standard output" in result.stderr
+
+
+def test_a_closed_pipe_ends_a_listing_but_fails_a_command_that_prints_a_secret(run_command):
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "w") as closed_pipe:
+        result = run_command("token", "create", "unread", "--scope=read", stdout=closed_pipe)
+        assert result.returncode == 1
+        result = run_command("audit", "list", stdout=closed_pipe)
+        assert (result.returncode, result.stderr) == (0, "")

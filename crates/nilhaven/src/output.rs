@@ -1,19 +1,27 @@
 //! Results on standard output, and progress on standard error.
 
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 /// Prints `value` as one line of JSON, or else `text`. A closed pipe is an error, not a panic.
 pub fn print_result(is_json: bool, value: &impl Serialize, text: &str) -> anyhow::Result<()> {
-    let mut stdout = std::io::stdout().lock();
+    let mut stdout = io::stdout().lock();
     if is_json {
         writeln!(stdout, "{}", serde_json::to_string(value)?)?;
     } else {
         writeln!(stdout, "{text}")?;
     }
     Ok(())
+}
+
+/// Turns a closed pipe in [`print_result`] into success, for a listing whose reader needs no more rows.
+pub fn ignore_closed_pipe(result: anyhow::Result<()>) -> anyhow::Result<()> {
+    result.or_else(|error| match error.downcast_ref().map(io::Error::kind) {
+        Some(ErrorKind::BrokenPipe) => Ok(()),
+        _ => Err(error),
+    })
 }
 
 /// Joins `lines` of text from the network, which must not reach the terminal as an escape sequence.

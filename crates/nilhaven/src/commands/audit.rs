@@ -10,7 +10,7 @@ use nilhaven_client::{Client, ClientConfig};
 use serde_json::json;
 
 use crate::connection::{ConnectionArgs, block_on};
-use crate::output::{join_untrusted_lines, print_result};
+use crate::output::{ignore_closed_pipe, join_untrusted_lines, print_result};
 
 #[derive(clap::Args)]
 pub struct AuditArgs {
@@ -78,7 +78,7 @@ pub fn run_audit(args: AuditArgs) -> anyhow::Result<()> {
                 caller,
                 report_id,
             };
-            block_on(async {
+            ignore_closed_pipe(block_on(async {
                 loop {
                     let page = client.list_audit_entries(&query).await?;
                     for entry in &page.entries {
@@ -89,7 +89,7 @@ pub fn run_audit(args: AuditArgs) -> anyhow::Result<()> {
                     };
                     query.after = after;
                 }
-            })
+            }))
         }
         Action::Verify {
             expect,

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::query::parse_identifiers;
 use crate::connection::{ConnectionArgs, block_on};
-use crate::output::{join_untrusted_lines, print_result};
+use crate::output::{ignore_closed_pipe, join_untrusted_lines, print_result};
 
 const DAY_S: u32 = 86_400;
 
@@ -91,12 +91,16 @@ pub fn run_dispute(args: DisputeArgs) -> anyhow::Result<()> {
             }
             Action::List => {
                 let fetch_page = async |after: Option<&str>| client.list_disputes(after).await;
-                return print_pages(is_json, fetch_page, format_own_dispute).await;
+                return ignore_closed_pipe(
+                    print_pages(is_json, fetch_page, format_own_dispute).await,
+                );
             }
             Action::Incoming { all } => {
                 let fetch_page =
                     async |after: Option<&str>| client.list_incoming_disputes(after, !all).await;
-                return print_pages(is_json, fetch_page, format_incoming_dispute).await;
+                return ignore_closed_pipe(
+                    print_pages(is_json, fetch_page, format_incoming_dispute).await,
+                );
             }
             Action::Suspend { id } => (id, Decision::Suspend),
             Action::Uphold { id } => (id, Decision::Uphold),
