@@ -92,6 +92,8 @@ class PythonDriver:
             case "list_disputes" | "list_incoming_disputes":
                 disputes = getattr(client, operation)(**fields)
                 return [asdict(dispute, dict_factory=describe_fields) for dispute in disputes]
+            case "list_audit_actions":
+                return [entry.action for entry in client.read_audit_page(**fields).entries]
         raise NotImplementedError(operation)
 
     def answer_command(self, operation, arguments):

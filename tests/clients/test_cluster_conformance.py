@@ -106,6 +106,17 @@ def test_a_dispute_is_opened_decided_and_counted(driver, members):
     assert decided in driver.run_operation("list_incoming_disputes", pending=False)
 
 
+def test_the_audit_log_is_filtered_by_caller_and_report(driver, members):
+    connect_to_member(driver, members[2])
+    report_id = f"audited {driver.language} 7/1+é&"
+    driver.run_operation("save_report", **create_report(report_id, create_email(driver, "audited")))
+    driver.run_operation("retract_report", report_id=report_id)
+    actions = driver.run_operation("list_audit_actions", caller="config", report_id=report_id)
+    # A hedged request has an entry of its own.
+    assert list(dict.fromkeys(actions)) == ["save", "retract"]
+    assert driver.run_operation("list_audit_actions", caller="nobody", report_id=report_id) == []
+
+
 def test_batches_are_listed_and_searched_across_pages(driver, members):
     connect_to_member(driver, members[1])
     email = create_email(driver, "bulk")

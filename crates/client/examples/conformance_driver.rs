@@ -96,6 +96,15 @@ async fn run_operation(
                 .get_dispute(fields["dispute_id"].as_str().unwrap())
                 .await?
         ),
+        "list_audit_actions" => {
+            let query = nilhaven_client::api::AuditQuery {
+                caller: parse_value(&fields["caller"]),
+                report_id: parse_value(&fields["report_id"]),
+                ..Default::default()
+            };
+            let entries = client.list_audit_entries(&query).await?.entries;
+            Value::from_iter(entries.into_iter().map(|entry| entry.action))
+        }
         "list_disputes" => json!(client.list_disputes(None).await?.disputes),
         "list_incoming_disputes" => {
             let page = client.list_incoming_disputes(None, fields["pending"] == true);

@@ -262,7 +262,7 @@ public final class NilhavenClient implements AutoCloseable {
     /** Returns the disputes about the member's reports; with {@code onlyPending}, not upheld or retracted ones. */
     public Stream<IncomingDispute> listIncomingDisputes(boolean onlyPending) {
         return streamPages(
-                after -> DisputeRequests.forIncomingPage(onlyPending, after),
+                (String after) -> DisputeRequests.forIncomingPage(onlyPending, after),
                 DisputePage::nextAfter,
                 DisputePage::disputes);
     }
@@ -284,6 +284,25 @@ public final class NilhavenClient implements AutoCloseable {
     }
 
     /**
+     * Returns the audit log's entries whose sequence number exceeds {@code after}, oldest first. The stream fetches one
+     * page at a time.
+     *
+     * @param caller only the entries of this token or user, or null for all
+     * @param reportId only the entries that concern this report, or null for all
+     */
+    public Stream<AuditEntry> listAuditEntries(long after, String caller, String reportId) {
+        return streamPages(
+                (Long nextAfter) -> AuditRequests.forPage(nextAfter == null ? after : nextAfter, caller, reportId),
+                AuditPage::nextAfter,
+                AuditPage::entries);
+    }
+
+    /** Returns one page of {@link #listAuditEntries}. */
+    public CompletableFuture<AuditPage> listAuditEntriesAsync(long after, String caller, String reportId) {
+        return executeAsync(AuditRequests.forPage(after, caller, reportId));
+    }
+
+    /**
      * Waits for the calls in progress. A later call throws {@link IllegalStateException}. The idle connections close
      * with a later garbage collection, because JDK 17 cannot close an HTTP client.
      */
@@ -302,11 +321,11 @@ public final class NilhavenClient implements AutoCloseable {
         return streamPages(createRequest, ReportPage::nextAfter, ReportPage::reports);
     }
 
-    private <P, T> Stream<T> streamPages(
-            Function<String, Request<P>> createRequest,
-            Function<P, String> getNextAfter,
+    private <C, P, T> Stream<T> streamPages(
+            Function<C, Request<P>> createRequest,
+            Function<P, C> getNextAfter,
             Function<P, List<T>> getItems) {
-        Function<String, P> fetchPage = createRequest.andThen(this::execute);
+        Function<C, P> fetchPage = createRequest.andThen(this::execute);
         return Stream.iterate(
                         fetchPage.apply(null),
                         Objects::nonNull,

@@ -66,6 +66,10 @@ public final class ConformanceDriver {
                     .toList();
             case "decide_dispute" -> describeIncomingDispute(
                     client.decideDispute(fields.getString("id"), fields.getEnum("decision", Decision.class)));
+            case "list_audit_actions" -> client
+                    .listAuditEntries(0, fields.getString("caller"), fields.getString("report_id"))
+                    .map(AuditEntry::action)
+                    .toList();
             default -> throw new UnsupportedOperationException(operation);
         };
     }
