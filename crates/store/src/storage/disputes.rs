@@ -96,7 +96,7 @@ pub struct MatchedDispute {
     pub decision: Option<Decision>,
     /// Whether the first decision was within the review period.
     pub(super) is_reviewed: bool,
-    /// After `Suspend`, those that it takes part in; after `Uphold`, those that it has lifted.
+    /// After `Suspend`, those that it takes part in; after another decision, those that it has lifted.
     pub(super) suspensions: Vec<Suspension>,
 }
 
@@ -328,16 +328,16 @@ impl Transaction<'_> {
                     dispute.suspensions.extend(suspension);
                 }
             }
-            Decision::Uphold => {
-                for suspension in ended_suspensions {
-                    (dispute.suspensions).extend(self.lift_suspension(suspension)?);
-                }
-            }
+            Decision::Uphold => {}
             Decision::Retract => {
                 for (report, _) in self.list_disputed_reports(&dispute)? {
                     self.retract_report(&report.content.report_id)?;
                 }
             }
+        }
+        // A retraction spares the reports that no longer name the token, so it lifts theirs too.
+        for suspension in ended_suspensions {
+            (dispute.suspensions).extend(self.lift_suspension(suspension)?);
         }
         dispute.is_reviewed |= unix_ms <= dispute.receipt.get_review_end_ms();
         dispute.decision = Some(decision);

@@ -200,6 +200,20 @@ async fn upholding_ends_a_suspension_but_keeps_an_expiry_that_was_amended_since(
 }
 
 #[tokio::test]
+async fn retraction_ends_the_suspension_of_a_report_that_it_spares() {
+    let mut machine = Machine::new().await;
+    let id = machine.receive_dispute(0);
+    machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+    let mut amended = create_report("a", &[2]);
+    (amended.content.revision, amended.content.expires_at_ms) = (3, machine.read_report("a").1);
+    machine.apply_operation(Operation::Amend(amended));
+
+    machine.decide_dispute(id, Decision::Retract, NOW_MS);
+    assert_eq!(machine.read_report("a"), (ReportState::Live, EXPIRY_MS));
+    assert_eq!(machine.read_report("b"), (ReportState::Retracted, None));
+}
+
+#[tokio::test]
 async fn retraction_spares_a_report_that_no_longer_names_the_token() {
     let mut machine = Machine::new().await;
     let id = machine.receive_dispute(0);
