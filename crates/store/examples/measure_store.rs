@@ -404,7 +404,20 @@ async fn measure_recovery(identifier_count: u64) {
                 sleep(Duration::from_millis(10)).await;
             }
         };
-        let duration = tokio::select! { duration = time_start(&mut group) => duration, () = count_stale_lookups => unreachable!() };
+        let mut latencies = Vec::new();
+        let save_reports = async {
+            loop {
+                let (started_at, number) = (Instant::now(), rand::random());
+                save_with_retries(&stores[0], vec![create_scattered_report(number, &[number])])
+                    .await;
+                latencies.push(started_at.elapsed());
+            }
+        };
+        let observe = async { tokio::join!(count_stale_lookups, save_reports) };
+        let duration = tokio::select! { duration = time_start(&mut group) => duration, _ = observe => unreachable!() };
+        if !latencies.is_empty() {
+            println!("saves meanwhile: {}", describe_latencies(latencies));
+        }
         assert!(
             look_up(group.get_store(follower), identifier_count - 1)
                 .unwrap()

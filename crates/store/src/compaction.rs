@@ -9,16 +9,19 @@ use std::time::Duration;
 use openraft::LogIdOptionExt;
 use tokio::time::Instant;
 
-use crate::maintenance::purge_log_through;
+use crate::maintenance::{has_connected_learner, purge_log_through};
 use crate::node::Node;
 use crate::raft_types::{Operation, Types};
 use crate::replica::Replica;
 use crate::storage::Failure;
+use crate::write_copies::list_copies;
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// A follower that lacks the request for longer than this receives a snapshot instead of the log.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest wait for a learner. A purge of the log would make its transfer start over.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(3600);
 const PURGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// As leader, requests a compaction once either clock says that it is due. The wall clock survives
@@ -112,6 +115,10 @@ async fn compact_files(node: &Node, replica: &Replica) -> io::Result<u64> {
         .map_err(io::Error::other)?;
     storage.rewrite_log().await?;
     let directory = node.directory.clone();
+    replica.snapshots.discard_transfer(node).await?;
+    while !list_copies(node, replica).await?.is_empty() {
+        tokio::time::sleep(READY_POLL_INTERVAL).await;
+    }
     let finish = move || {
         directory.delete_redundant_quarantines()?;
         state.record_compaction(log_index)
@@ -121,6 +128,10 @@ async fn compact_files(node: &Node, replica: &Replica) -> io::Result<u64> {
 }
 
 async fn wait_for_followers(node: &Node, replica: &Replica, log_index: u64) {
+    let deadline = Instant::now() + LEARNER_TIMEOUT;
+    while has_connected_learner(node, replica) && Instant::now() < deadline {
+        tokio::time::sleep(READY_POLL_INTERVAL).await;
+    }
     let connected = node.links.list_connected_peers();
     let is_replicated = |metrics: &openraft::RaftMetrics<Types>| {
         metrics

@@ -97,7 +97,8 @@ impl Store {
     /// Returns the witness for the next minimum, if this node leads and knows one.
     pub fn get_leader_witness(&self) -> Option<Witness> {
         let (node, position) = (&self.inner.node, self.get_leader_position()?);
-        let metrics = node.get_replica().ok()?.raft.metrics();
+        let replica = node.get_replica().ok()?;
+        let metrics = replica.raft.metrics();
         let metrics = metrics.borrow_watched();
         let logs = (metrics.replication.iter().flatten()).map(|(raft_id, last)| (*raft_id, *last));
         let required = rules::get_required_copy_count(node.group.len());
@@ -105,6 +106,7 @@ impl Store {
             .clone()
             .filter_map(|(_, last)| last.min(metrics.last_applied)))
         .filter(|&log_id| rules::count_copies(logs.clone(), log_id) >= required)
+        .chain(replica.write_copies.get_newest_copied())
         .max();
         match durable.filter(|log_id| log_id.leader_id.term == position.term) {
             Some(log_id) if u64::from(log_id.leader_id.node_id) == position.leader => {

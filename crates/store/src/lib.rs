@@ -53,6 +53,7 @@ mod supervisor;
 #[cfg(test)]
 mod test_data;
 mod timekeeping;
+mod write_copies;
 mod writer;
 
 pub use api_tokens::table::TokenTable;

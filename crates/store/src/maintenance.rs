@@ -15,7 +15,7 @@ const LEADER_INTERVAL: Duration = Duration::from_secs(1);
 const FOLLOWER_INTERVAL: Duration = Duration::from_secs(4);
 /// While a learner catches up, the log may grow to this multiple of `retained_log_bytes`, so that
 /// the entries after its snapshot are still there when it has installed it.
-const CATCH_UP_RETENTION_FACTOR: u64 = 16;
+pub(crate) const CATCH_UP_RETENTION_FACTOR: u64 = 16;
 /// Memtables are sized for imports, and would take hours to fill at a normal report rate. Flushing
 /// them this often keeps a node's memory level (journal/measurements/member-memory.md).
 const FLUSH_INTERVAL: Duration = Duration::from_secs(120);
@@ -27,7 +27,7 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
     let mut erasure_seen_at = None;
     let mut server_metrics = replica.raft.server_metrics();
     loop {
-        replica.snapshots.drop_abandoned_transfer();
+        (replica.open_snapshots).close_idle_snapshots(&replica.get_membership());
         publish_metrics(node);
         let pass = async {
             purge_log(node, replica).await;
@@ -60,14 +60,15 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
     }
 }
 
+pub(crate) fn has_connected_learner(node: &Node, replica: &Replica) -> bool {
+    let connected = node.links.list_connected_peers();
+    (replica.get_membership().non_write_voter_ids())
+        .any(|learner| connected.contains(&learner.get_node()))
+}
+
 async fn purge_log(node: &Node, replica: &Replica) {
     let kept_bytes = node.options.retained_log_bytes;
-    let connected = node.links.list_connected_peers();
-    let has_learner = replica
-        .get_membership()
-        .non_write_voter_ids()
-        .any(|learner| connected.contains(&learner.get_node()));
-    let max_bytes = if has_learner {
+    let max_bytes = if has_connected_learner(node, replica) {
         kept_bytes.saturating_mul(CATCH_UP_RETENTION_FACTOR)
     } else {
         kept_bytes.saturating_add(kept_bytes / 4)

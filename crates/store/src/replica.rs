@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResponse;
-use openraft::{LinearizerOption, RaftMetrics, SnapshotPolicy};
+use openraft::{LinearizerOption, SnapshotPolicy};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -15,7 +15,8 @@ use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
 use crate::lease::{LEASE_DURATION, READ_INDEX_TIMEOUT};
 use crate::network::raft_client::RaftClient;
-use crate::network::transfer::SnapshotReceiver;
+use crate::network::snapshot_receiver::SnapshotReceiver;
+use crate::network::snapshot_sender::OpenSnapshots;
 use crate::node::Node;
 use crate::pacing::CommitPacer;
 use crate::raft_types::{
@@ -27,6 +28,7 @@ use crate::recovery::rules;
 use crate::storage::Storage;
 use crate::storage::expiry::split_by_due_reports;
 use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
+use crate::write_copies::{WriteCopies, create_copy, wait_for_copies};
 
 /// A third of the leader's lease, as `openraft` advises.
 pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = ELECTION_TIMEOUT_MAX_MS / 3;
@@ -58,6 +60,8 @@ pub(crate) struct Replica {
     pub raft: Raft,
     pub storage: Storage,
     pub snapshots: SnapshotReceiver,
+    pub open_snapshots: Arc<OpenSnapshots>,
+    pub write_copies: WriteCopies,
     /// Held for the duration of a membership change.
     pub membership_lock: tokio::sync::Mutex<()>,
     /// Notified on each heartbeat or append from a leader.
@@ -88,9 +92,12 @@ impl Replica {
             ..Default::default()
         };
         let config = Arc::new(config.validate().map_err(io::Error::other)?);
+        let open_snapshots = Arc::<OpenSnapshots>::default();
         let network = RaftClient {
             links: node.links.clone(),
-            disk: storage.disk.clone(),
+            local: node.number,
+            log: storage.log.clone(),
+            snapshots: open_snapshots.clone(),
             target: raft_id,
         };
         let raft = Raft::new(
@@ -106,6 +113,8 @@ impl Replica {
             raft: raft.map_err(io::Error::other)?,
             storage,
             snapshots: SnapshotReceiver::default(),
+            open_snapshots,
+            write_copies: WriteCopies::default(),
             membership_lock: tokio::sync::Mutex::default(),
             leader_messages: Notify::new(),
             is_admitted: AtomicBool::new(false),
@@ -314,7 +323,7 @@ impl Replica {
                 tokio::time::sleep_until(paced.start_at).await;
             }
             let (mut last_log_id, mut outcomes) = (None, Vec::new());
-            for part in split_by_due_reports(operations, node.get_unix_time_ms()) {
+            for part in split_by_due_reports(operations.clone(), node.get_unix_time_ms()) {
                 let response = self
                     .propose_command(self.create_command(node, part))
                     .await?;
@@ -327,32 +336,11 @@ impl Replica {
                 .machine
                 .inspect_progress(|progress| progress.epoch);
             let position = LogPosition::new(epoch, log_id);
-            // With three nodes, a commit needs only two. The leader's own position in
-            // `replication` is its last synced entry, like a follower's.
-            let count_copies = |metrics: &RaftMetrics<Types>| {
-                let durable_logs = metrics
-                    .replication
-                    .iter()
-                    .flatten()
-                    .map(|(raft_id, matched)| (*raft_id, *matched));
-                rules::count_copies(durable_logs, log_id)
-            };
-            let mut metrics = self.raft.metrics();
-            loop {
-                match &*metrics.borrow_watched() {
-                    current if needs_only_commit || count_copies(current) >= required => {
-                        return Ok((position, outcomes));
-                    }
-                    current if current.replication.is_none() => {
-                        return Err(Unavailability::NoLeader);
-                    }
-                    _ => {}
-                }
-                metrics
-                    .changed()
-                    .await
-                    .map_err(|_| Unavailability::Recovering)?;
+            if !needs_only_commit {
+                let create_copy = || create_copy(log_id, &operations, &outcomes);
+                wait_for_copies(node, self, (log_id, is_small), create_copy).await?;
             }
+            Ok((position, outcomes))
         };
         tokio::time::timeout(node.get_request_timeout(), write)
             .await

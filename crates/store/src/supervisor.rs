@@ -168,6 +168,7 @@ async fn run_until_freeze(
             run_rescoring(node, replica),
             run_scorer_agreement(node, replica),
             run_compactions(node, replica),
+            crate::write_copies::run_copy_removal(node, replica),
             crate::staging::commit_abandoned_imports(node, replica),
             follow_stored_tokens(node, replica),
             replica.defer_elections_after_votes()

@@ -11,7 +11,9 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::error::Unavailability;
-use crate::raft_types::{LogId, LogPosition, Operation, RaftId, SnapshotMeta, Types, Vote};
+use crate::raft_types::{LogId, LogPosition, Operation, RaftId, Types, Vote};
+use crate::storage::snapshot::{Cursor, SnapshotOffer};
+use crate::storage::write_copies::WriteCopy;
 
 /// The ALPN name of the store's links.
 pub(crate) const PROTOCOL: &str = "nilhaven-store/5";
@@ -95,6 +97,8 @@ pub(crate) enum Request {
     LinkReport,
     /// The response is whether the receiver has the equivalents marker of release 0.5.0.
     EquivalentsMarker,
+    /// Reads the snapshot that the receiver has offered to the sender. The response is an `Option<Chunk>`.
+    ReadSnapshot { transfer_id: u64, cursor: Cursor },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,16 +107,15 @@ pub(crate) enum RaftMessage {
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
-    SnapshotChunk {
-        transfer_id: u64,
-        sequence: u64,
-        chunk: Bytes,
-    },
-    InstallSnapshot {
-        transfer_id: u64,
+    /// The response is the receiver's `TransferStatus`.
+    GetTransfer,
+    /// Asks the receiver to fetch and install `offer`. The response is an `Option<Vote>`.
+    FetchSnapshot {
         vote: Vote,
-        meta: SnapshotMeta,
+        offer: SnapshotOffer,
     },
+    /// Asks a node that is catching up to sync a committed write.
+    KeepCopy(WriteCopy),
 }
 
 /// The wire form of [`AppendResult`], which has none of its own.

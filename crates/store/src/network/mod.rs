@@ -5,6 +5,7 @@ pub(crate) mod messages;
 pub(crate) mod raft_client;
 mod routes;
 pub(crate) mod service;
+pub(crate) mod snapshot_receiver;
+pub(crate) mod snapshot_sender;
 #[cfg(test)]
 mod tests;
-pub(crate) mod transfer;

@@ -14,18 +14,18 @@ use serde::de::DeserializeOwned;
 
 use super::links::Links;
 use super::messages::{AppendResponse, RaftMessage, Request};
-use super::transfer::send_snapshot;
+use super::snapshot_sender::{OpenSnapshots, send_snapshot};
 use crate::error::Unavailability;
 use crate::raft_types::{RaftId, Types, Vote};
 use crate::replica::MAX_ELECTION_DELAY_MS;
-use crate::storage::DiskExecutor;
+use crate::storage::log::LogStore;
 use crate::storage::snapshot::{Snapshot, SnapshotData};
 
 /// Pre-votes and handovers are soon outdated, and the next one waits for this one.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Allows for a slow disk. It applies to heartbeats too, and the next waits for the last: a leader
 /// that can send but not receive thus falls silent for long enough to be replaced.
-const REPLICATION_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const REPLICATION_TIMEOUT: Duration = Duration::from_secs(3);
 // A heartbeat and an append may each reset a follower's election timer once per timeout.
 const _: () = assert!(REPLICATION_TIMEOUT.as_millis() as u64 > 2 * MAX_ELECTION_DELAY_MS);
 
@@ -33,7 +33,9 @@ const _: () = assert!(REPLICATION_TIMEOUT.as_millis() as u64 > 2 * MAX_ELECTION_
 #[derive(Clone)]
 pub(crate) struct RaftClient {
     pub links: Arc<Links>,
-    pub disk: DiskExecutor,
+    pub local: u8,
+    pub log: LogStore,
+    pub snapshots: Arc<OpenSnapshots>,
     pub target: RaftId,
 }
 

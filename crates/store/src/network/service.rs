@@ -16,8 +16,8 @@ use crate::node::Node;
 use crate::recovery::{admission, coordinator};
 use crate::replica::Replica;
 use crate::rescoring::instance::call_instance;
-use crate::storage::snapshot::Snapshot;
 use crate::supervisor::Control;
+use crate::write_copies::keep_copy;
 
 const MAX_CONCURRENT_REQUESTS: usize = 1024;
 
@@ -91,6 +91,18 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             let read = tokio::task::spawn_blocking(move || directory.has_equivalents_marker());
             encode_reply(Ok(read.await.unwrap_or(false)))
         }
+        Request::ReadSnapshot {
+            transfer_id,
+            cursor,
+        } => {
+            let replica = node.get_replica()?;
+            let read = (replica.open_snapshots).read_chunk(
+                &replica.storage.disk,
+                (sender, transfer_id),
+                cursor,
+            );
+            encode_reply(read.await)
+        }
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,
@@ -134,27 +146,14 @@ async fn handle_raft_message(node: &Node, replica: &Replica, message: RaftMessag
             }
             encode_raft_reply(raft.handle_transfer_leader(request).await)
         }
-        RaftMessage::SnapshotChunk {
-            transfer_id,
-            sequence,
-            chunk,
-        } => encode_reply(
+        RaftMessage::GetTransfer => encode_reply(replica.snapshots.get_status(node, replica).await),
+        RaftMessage::FetchSnapshot { vote, offer } => encode_reply(
             replica
                 .snapshots
-                .receive_chunk(node.directory.clone(), transfer_id, sequence, chunk)
+                .fetch_snapshot((node, replica), vote, offer)
                 .await,
         ),
-        RaftMessage::InstallSnapshot {
-            transfer_id,
-            vote,
-            meta,
-        } => {
-            let snapshot = replica.snapshots.finish_transfer(transfer_id).await?;
-            encode_raft_reply(
-                raft.install_full_snapshot(vote, Snapshot { meta, snapshot })
-                    .await,
-            )
-        }
+        RaftMessage::KeepCopy(copy) => encode_reply(keep_copy(node, replica, copy).await),
     }
 }
 

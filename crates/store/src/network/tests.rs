@@ -20,6 +20,8 @@ use crate::recovery::admission::JoinOutcome;
 use crate::recovery::rules::{Attestation, FrozenReport, LogReport, NodeReport};
 use crate::report::{RetractOutcome, SaveOutcome};
 use crate::storage::service_levels::ServiceReply;
+use crate::storage::snapshot::{Cursor, SnapshotOffer};
+use crate::storage::write_copies::WriteCopy;
 use crate::test_data::{create_entry, create_report, mutate_bytes};
 
 fn encode_sample_frames() -> Vec<Vec<u8>> {
@@ -69,16 +71,20 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
         }),
         RaftMessage::Vote(VoteRequest::new(vote, Some(log_id))),
         RaftMessage::PreVote(VoteRequest::new(vote, None)),
-        RaftMessage::SnapshotChunk {
-            transfer_id: 4,
-            sequence: 5,
-            chunk: Bytes::from_static(b"chunk"),
-        },
-        RaftMessage::InstallSnapshot {
-            transfer_id: 4,
+        RaftMessage::GetTransfer,
+        RaftMessage::FetchSnapshot {
             vote,
-            meta,
+            offer: SnapshotOffer {
+                source: 1,
+                transfer_id: 4,
+                meta,
+                key_check: 5,
+            },
         },
+        RaftMessage::KeepCopy(WriteCopy {
+            log_id,
+            operations: Arc::new(vec![Operation::Compact]),
+        }),
     ];
     let requests = raft_messages
         .into_iter()
@@ -94,6 +100,12 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
                 applied: Some(log_id),
             },
             Request::GetScorer,
+            Request::ReadSnapshot {
+                transfer_id: 4,
+                cursor: Cursor::Records {
+                    after: Bytes::from_static(b"r"),
+                },
+            },
             Request::AwaitGate {
                 position: LogPosition::new(5, log_id),
                 is_import: true,
@@ -186,6 +198,9 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
 #[test]
 fn frames_match_the_version_5_fixture() {
     let lines: Vec<_> = encode_sample_frames().iter().map(hex::encode).collect();
+    if std::env::var_os("UPDATE_FIXTURES").is_some() {
+        return std::fs::write("tests/fixtures/wire-v5.hex", lines.join("\n") + "\n").unwrap();
+    }
     assert_eq!(
         lines.join("\n"),
         include_str!("../../tests/fixtures/wire-v5.hex").trim_end()

@@ -81,6 +81,8 @@ pub(crate) async fn join_group(node: &Node, replica: &Replica) {
         tokio::time::sleep(delay).await;
     }
     tracing::info!(raft_id = %replica.raft_id, "the store is a voter");
+    // The node has caught up without the transfer, if there is one.
+    let _ = replica.snapshots.discard_transfer(node).await;
     let (directory, raft_id) = (node.directory.clone(), replica.raft_id);
     // A failure is recorded, and ends this run.
     let result = replica

@@ -6,6 +6,8 @@
 //! | `log/` or `log.N/` | the Raft log and vote, after `N` rewrites |
 //! | `state-N/` | report records and the index; the highest `N` is current |
 //! | `incoming-*/` | a directory under construction, renamed once it is complete and durable |
+//! | `partial-state/` | a snapshot that is being received |
+//! | `write-copies/` | acknowledged writes that the log does not have yet |
 //! | `migrated/` | a converted `log/` and `state/`, until they have replaced the originals |
 //! | `HISTORY` | the history that the directory was last verified to hold |
 //! | `quarantine/`, `quarantine-N/` | the last and earlier contents that were corrupt or had diverged |
@@ -44,6 +46,8 @@ pub(crate) struct DataDirectory {
     pub(super) path: PathBuf,
     pub attestor: Arc<Attestor>,
     pub keys: Arc<StorageKeys>,
+    /// Held while `partial-state/` changes. A thread of an earlier run may still write it.
+    pub(super) partial_state_lock: parking_lot::Mutex<()>,
     _lock: File,
 }
 
@@ -70,6 +74,7 @@ impl DataDirectory {
             attestor: Arc::new(Attestor::open(runtime_directory, &path)?),
             path,
             keys,
+            partial_state_lock: Default::default(),
             _lock: lock,
         };
         match fs::read(directory.path.join("FORMAT")) {

@@ -114,6 +114,27 @@ impl LogStore {
         self.cache.lock().summary.last
     }
 
+    pub(crate) fn get_purged_log_id(&self) -> Option<LogId> {
+        self.cache.lock().summary.purged
+    }
+
+    pub(crate) fn get_total_bytes(&self) -> u64 {
+        self.cache.lock().total_bytes
+    }
+
+    /// Returns whether `log_id` is in the log or is its last purged entry, so that the log can continue from it.
+    pub(crate) async fn can_continue_from(&self, log_id: Option<LogId>) -> io::Result<bool> {
+        let Some(log_id) = log_id else {
+            return Ok(false);
+        };
+        let entries = self.read_entries(log_id.index..=log_id.index, 0).await?;
+        Ok(entries
+            .first()
+            .map(|entry| entry.log_id)
+            .or(self.get_purged_log_id())
+            == Some(log_id))
+    }
+
     /// If the log is larger than `max_bytes`, returns the last index to purge so that about
     /// `kept_bytes` remain.
     pub(crate) fn find_purge_index(&self, max_bytes: u64, kept_bytes: u64) -> Option<u64> {

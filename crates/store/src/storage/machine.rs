@@ -260,7 +260,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
             };
             Ok(Snapshot {
                 meta,
-                snapshot: SnapshotData::Local(source),
+                snapshot: SnapshotData::Local(Box::new(source)),
             })
         };
         self.run_exclusive(build).await

@@ -22,6 +22,7 @@ pub(crate) mod machine;
 mod migration;
 mod migration_v1;
 mod packed_id;
+mod partial_state;
 mod pending_levels;
 mod pending_rows;
 pub(crate) mod quarantine;
@@ -46,6 +47,7 @@ mod tests;
 pub(crate) mod timeline;
 mod transaction;
 mod write_behind;
+pub(crate) mod write_copies;
 pub(crate) mod write_monitor;
 
 use std::io;
@@ -189,6 +191,12 @@ impl Storage {
             state.database.verify_tables()
         };
         self.disk.run(verify).await
+    }
+
+    /// Makes every applied entry durable.
+    pub(crate) async fn sync_state(&self) -> io::Result<()> {
+        let state = self.machine.get_current().state;
+        self.disk.run(move || state.sync()).await
     }
 
     /// Starts moving recent writes from memory to table files.

@@ -44,6 +44,8 @@ use crate::report::ReportRecord;
 pub(super) const RECORDS_DIRECTORY: &str = "records";
 pub(super) const INDEX_DIRECTORY: &str = "index";
 pub(super) const STATE_KEYSPACES: &[&str] = &[RECORDS_KEYSPACE, "changes"];
+/// The block cache of a state under construction, which is hardly read.
+pub(super) const BUILD_CACHE_BYTES: u64 = 1 << 20;
 /// The indexes of the keyspaces.
 pub(super) const RECORDS: usize = 0;
 pub(super) const CHANGES: usize = 1;
@@ -167,7 +169,7 @@ impl State {
         DatabaseVersion::create(
             &path.join(RECORDS_DIRECTORY),
             STATE_KEYSPACES,
-            1 << 20,
+            BUILD_CACHE_BYTES,
             keys,
         )
     }
@@ -177,16 +179,23 @@ impl State {
         version: DatabaseVersion,
         records: impl Iterator<Item = (Slice, Slice)>,
     ) -> io::Result<()> {
-        let mut end_row = None;
+        Self::ingest_records(&version, records)?;
+        sync_database(&version.database)
+    }
+
+    /// Durably adds `records` to a new state. They must be in ascending order.
+    pub(super) fn ingest_records(
+        version: &DatabaseVersion,
+        records: impl Iterator<Item = (Slice, Slice)>,
+    ) -> io::Result<()> {
         version.keyspaces[RECORDS].ingest_rows(records.map(|(key, value)| {
             if key == PROGRESS_KEY {
                 let marker = encode_marker(decode::<Progress>(&value)?.applied);
-                end_row = Some(Ok((END_KEY.into(), marker.into())));
+                let end_row = Ok((END_KEY.into(), marker.into()));
+                version.keyspaces[CHANGES].ingest_rows([end_row].into_iter())?;
             }
             Ok((key, value))
-        }))?;
-        version.keyspaces[CHANGES].ingest_rows(end_row.into_iter())?;
-        sync_database(&version.database)
+        }))
     }
 
     pub(super) fn open(

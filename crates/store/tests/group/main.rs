@@ -12,6 +12,7 @@ mod missing_links;
 mod publishing;
 mod random_faults;
 mod recovery;
+mod replacement;
 mod reports;
 mod scoring;
 mod staging;

@@ -20,7 +20,7 @@ use crate::config::StoreOptions;
 use crate::raft_types::Operation;
 use crate::storage::directory::DataDirectory;
 use crate::storage::schema::create_report_key;
-use crate::storage::snapshot::{SnapshotData, receive_state};
+use crate::storage::snapshot::SnapshotData;
 use crate::storage::state::RECORDS;
 use crate::storage::{Failure, Storage};
 use crate::test_data::{create_entry, create_keys, create_report};
@@ -141,12 +141,8 @@ async fn value_under_another_key_is_corrupt() {
 async fn snapshot_under_another_fingerprint_key_is_refused() {
     let [source, destination] = [(); 2].map(|()| TempDir::new().unwrap());
     let mut storage = create_storage(source.path(), create_keys()).await;
-    let SnapshotData::Local(snapshot) = storage.machine.build_snapshot().await.unwrap().snapshot
-    else {
-        panic!("a built snapshot is local");
-    };
-    let chunks = snapshot.encode_chunks().unwrap().map(Result::unwrap);
+    let snapshot: SnapshotData = storage.machine.build_snapshot().await.unwrap().snapshot;
     let directory = DataDirectory::open(destination.path(), create_foreign_keys()).unwrap();
-    let error = receive_state(&directory, chunks).unwrap_err();
+    let error = snapshot.into_directory(&directory).unwrap_err();
     assert!(error.to_string().contains("fingerprint key"), "{error}");
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use bytes::Bytes;
 use nilhaven_crypto::Token;
 use nilhaven_scoring::ScorerSettings;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
@@ -22,7 +21,7 @@ use crate::storage::migration::migrate_directory;
 use crate::storage::schema::{ExpiryEntry, Record};
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::shards::BUCKET_COUNT;
-use crate::storage::snapshot::{SnapshotData, receive_state};
+use crate::storage::snapshot::{Chunk, Cursor, SnapshotData, SnapshotOffer};
 use crate::storage::state::RECORDS;
 use crate::storage::{Failure, Storage};
 use crate::test_data::{
@@ -274,35 +273,54 @@ async fn write_snapshot_fixture() {
     unpack_fixture(VERSION_2_FIXTURE, directory.path());
     let options = StoreOptions::default();
     let mut storage = open_storage(directory.path(), &options).await.unwrap();
-    let SnapshotData::Local(source) = storage.machine.build_snapshot().await.unwrap().snapshot
+    let SnapshotData::Local(mut source) = storage.machine.build_snapshot().await.unwrap().snapshot
     else {
         panic!("a built snapshot is local");
     };
-    let chunks = Vec::from_iter(source.encode_chunks().unwrap().map(Result::unwrap));
-    fs::write(SNAPSHOT_FIXTURE_PATH, encode(&chunks)).unwrap();
+    let chunks = Vec::from_iter(source.read_chunks().map(Result::unwrap));
+    let offer = source.create_offer(0, SnapshotMeta::default());
+    fs::write(SNAPSHOT_FIXTURE_PATH, encode(&(offer, chunks))).unwrap();
+}
+
+fn read_snapshot_fixture() -> (SnapshotOffer, Vec<Chunk>) {
+    decode(&fs::read(SNAPSHOT_FIXTURE_PATH).unwrap()).unwrap()
 }
 
 #[tokio::test]
-async fn version_3_snapshot_installs() {
+async fn version_3_snapshot_installs_after_an_interruption_at_any_chunk() {
     if std::env::var_os("UPDATE_FIXTURES").is_some() {
         write_snapshot_fixture().await;
     }
-    let (staging, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-    let chunks: Vec<Bytes> = decode(&fs::read(SNAPSHOT_FIXTURE_PATH).unwrap()).unwrap();
-    let incoming = receive_state(
-        &DataDirectory::open(staging.path(), create_keys()).unwrap(),
-        chunks.into_iter(),
-    )
-    .unwrap();
-    let mut storage = open_storage(directory.path(), &StoreOptions::default())
-        .await
-        .unwrap();
-    storage
-        .machine
-        .install_snapshot(&SnapshotMeta::default(), SnapshotData::Received(incoming))
-        .await
-        .unwrap();
-    assert_version_2_state(&mut storage).await;
+    let (offer, chunks) = read_snapshot_fixture();
+    for interrupted_count in 0..chunks.len() {
+        let (staging, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let open_staging = || DataDirectory::open(staging.path(), create_keys()).unwrap();
+        let first_chunks = chunks[..interrupted_count].iter().cloned();
+        assert!(
+            !open_staging()
+                .receive_state(&offer, |_| first_chunks)
+                .unwrap()
+        );
+        let fetch_chunks = |cursor| {
+            let mut cursors = vec![Cursor::START];
+            for chunk in &chunks {
+                cursors.extend(cursors.last().unwrap().advance(chunk));
+            }
+            let has_index = matches!(cursors[interrupted_count], Cursor::Records { .. });
+            let expected_index = if has_index { interrupted_count } else { 0 };
+            assert_eq!(cursor, cursors[expected_index]);
+            chunks[expected_index..].iter().cloned()
+        };
+        assert!(open_staging().receive_state(&offer, fetch_chunks).unwrap());
+        let incoming = open_staging().take_received_state().unwrap();
+        let options = StoreOptions::default();
+        let mut storage = open_storage(directory.path(), &options).await.unwrap();
+        (storage.machine)
+            .install_snapshot(&offer.meta, SnapshotData::Received(incoming))
+            .await
+            .unwrap();
+        assert_version_2_state(&mut storage).await;
+    }
 }
 
 /// Returns whether a file under `path`, of a closed database, contains `text`.
@@ -341,28 +359,26 @@ async fn content_that_version_1_retracted_leaves_the_files() {
 }
 
 #[test]
-fn incomplete_or_malformed_snapshot_is_refused_and_leaves_no_files() {
+fn malformed_snapshot_is_refused_and_leaves_no_files() {
     let path = TempDir::new().unwrap();
     let directory = DataDirectory::open(path.path(), create_keys()).unwrap();
-    let chunks: Vec<Bytes> = decode(&fs::read(SNAPSHOT_FIXTURE_PATH).unwrap()).unwrap();
+    let (offer, chunks) = read_snapshot_fixture();
+    let mut streams = Vec::new();
     for position in 0..chunks.len() {
-        let mut truncated_chunk = chunks.clone();
-        truncated_chunk[position].truncate(chunks[position].len() - 1);
-        let mut repeated_chunk = chunks.clone();
-        repeated_chunk.insert(position, chunks[0].clone());
-        let mut repeated_records = chunks.clone();
-        repeated_records.insert(position, chunks[1].clone());
-        for stream in [
-            chunks[..position].to_vec(),
-            truncated_chunk,
-            repeated_chunk,
-            repeated_records,
-        ] {
-            assert!(
-                receive_state(&directory, stream.into_iter()).is_err(),
-                "position {position}"
-            );
+        let mut truncated = chunks.clone();
+        if let Chunk::Index(bytes) | Chunk::Records { rows: bytes, .. } = &mut truncated[position] {
+            bytes.truncate(bytes.len() - 1);
+            streams.push(truncated);
         }
+        for repeated_chunk in &chunks[..chunks.len() - 1] {
+            let mut repeated = chunks.clone();
+            repeated.insert(position, repeated_chunk.clone());
+            streams.push(repeated);
+        }
+    }
+    for (index, stream) in streams.into_iter().enumerate() {
+        let result = directory.receive_state(&offer, |_| stream.into_iter());
+        assert!(result.is_err(), "stream {index}");
     }
     assert_eq!(
         fs::read_dir(path.path()).unwrap().count(),

@@ -1,0 +1,86 @@
+//! The files of [write copies](crate::write_copies), one for each. Every method blocks.
+//!
+//! A file is named after the write's log ID. It has the ID of its own data key, and the encrypted operations.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use nilhaven_crypto::storage::{Cipher, DataKeyId, KeyPurpose};
+use serde::{Deserialize, Serialize};
+
+use super::directory::{DataDirectory, create_private_directory, sync_path};
+use crate::codec::{create_corruption_error, decode, encode};
+use crate::raft_types::{LogId, Operation, create_log_id};
+
+const DIRECTORY: &str = "write-copies";
+/// Each file has its own key.
+const NONCE: [u8; 12] = [0; 12];
+
+/// A committed write.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WriteCopy {
+    /// That of its last entry.
+    pub log_id: LogId,
+    pub operations: Arc<Vec<Operation>>,
+}
+
+fn parse_file_name(name: &str) -> Option<LogId> {
+    let mut fields = name.split('-').map(|field| field.parse::<u64>().ok());
+    Some(create_log_id(
+        fields.next()??,
+        fields.next()??.into(),
+        fields.next()??,
+    ))
+}
+
+impl DataDirectory {
+    fn get_copy_path(&self, log_id: LogId) -> PathBuf {
+        let (term, leader) = (log_id.leader_id.term, u64::from(log_id.leader_id.node_id));
+        (self.path.join(DIRECTORY)).join(format!("{term}-{leader}-{}", log_id.index))
+    }
+
+    /// The copy is durable on return.
+    pub(crate) fn write_copy(&self, copy: &WriteCopy) -> io::Result<()> {
+        let directory = self.path.join(DIRECTORY);
+        create_private_directory(&directory)?;
+        let (key_id, key) = (self.keys).generate_data_key(KeyPurpose::Database, &mut rand::rng());
+        let ciphertext =
+            Cipher::new(&key).encrypt(&NONCE, &encode(&copy.log_id), &encode(&copy.operations));
+        let mut file = fs::File::create(self.get_copy_path(copy.log_id))?;
+        file.write_all(&encode(&(key_id, bytes::Bytes::from(ciphertext))))?;
+        file.sync_all()?;
+        sync_path(&directory)?;
+        sync_path(&self.path)
+    }
+
+    /// Returns the log IDs of the copies, in ascending order.
+    pub(crate) fn list_copies(&self) -> io::Result<Vec<LogId>> {
+        let (directory, mut log_ids) = (self.path.join(DIRECTORY), Vec::new());
+        if directory.try_exists()? {
+            for entry in fs::read_dir(directory)? {
+                log_ids.extend(parse_file_name(&entry?.file_name().to_string_lossy()));
+            }
+        }
+        log_ids.sort_unstable();
+        Ok(log_ids)
+    }
+
+    /// Fails with a corruption error for a file that a crash has left incomplete.
+    pub(crate) fn read_copy(&self, log_id: LogId) -> io::Result<Vec<Operation>> {
+        let (key_id, ciphertext): (DataKeyId, bytes::Bytes) =
+            decode(&fs::read(self.get_copy_path(log_id))?)?;
+        let key =
+            (self.keys.derive_data_key(KeyPurpose::Database, &key_id)).map_err(io::Error::other)?;
+        let plaintext = Cipher::new(&key).decrypt(&NONCE, &encode(&log_id), &ciphertext);
+        decode(
+            &plaintext
+                .ok_or_else(|| create_corruption_error("a write copy fails its authentication"))?,
+        )
+    }
+
+    pub(crate) fn delete_copy(&self, log_id: LogId) -> io::Result<()> {
+        fs::remove_file(self.get_copy_path(log_id))
+    }
+}

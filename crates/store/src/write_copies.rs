@@ -1,0 +1,272 @@
+//! The third copy of a write while one of three nodes is catching up (journal/design/node-replacement.md).
+//!
+//! That node cannot append to its log before it has the state. So the leader sends it each committed write,
+//! which it syncs to a file. It deletes the file once its own log has the entry. If the group's history
+//! lacks the entry, both other disks were lost, and the node commits the write again.
+//!
+//! A larger group needs no copies. They would also be unsafe there: a recovery compares only logs, and
+//! two nodes that lack a write could be its only participants with good disks.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use openraft::RaftMetrics;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use crate::error::Unavailability;
+use crate::maintenance::CATCH_UP_RETENTION_FACTOR;
+use crate::network::messages::{RaftMessage, Request};
+use crate::node::Node;
+use crate::raft_types::{LogId, Operation, Outcome, RaftId, Types};
+use crate::recovery::history::HistoryRequirement;
+use crate::recovery::rules::{count_copies, get_required_copy_count};
+use crate::replica::Replica;
+use crate::report::SaveOutcome;
+use crate::storage::Failure;
+use crate::storage::disputes::DisputeOutcome;
+use crate::storage::write_copies::WriteCopy;
+use crate::writer::{commit_operations, pass_gate};
+
+const GROUP_SIZE: usize = 3;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct WriteCopies {
+    /// As leader, the newest entry that is in two logs and has a copy on the third node.
+    newest_copied: Mutex<Option<LogId>>,
+    additions: Notify,
+}
+
+impl WriteCopies {
+    pub(crate) fn get_newest_copied(&self) -> Option<LogId> {
+        *self.newest_copied.lock()
+    }
+}
+
+/// Keeps the changes of reports and disputes that have succeeded. Each is safe to repeat at any later time.
+pub(crate) fn create_copy(
+    log_id: LogId,
+    operations: &[Operation],
+    outcomes: &[Outcome],
+) -> WriteCopy {
+    use SaveOutcome::{Amended, Created, Duplicate};
+    let select_operation = |(operation, outcome): (&Operation, &Outcome)| match (operation, outcome)
+    {
+        (Operation::Stage(report), Outcome::Save(Created | Duplicate)) => {
+            Some(Operation::Save(report.clone()))
+        }
+        (
+            Operation::Save(_) | Operation::Amend(_) | Operation::ChangeLevel(_),
+            Outcome::Save(Created | Duplicate | Amended),
+        )
+        | (Operation::Retract { .. }, _)
+        | (
+            _,
+            Outcome::Dispute(
+                DisputeOutcome::Applied | DisputeOutcome::Decided | DisputeOutcome::Duplicate,
+            ),
+        ) => Some(operation.clone()),
+        _ => None,
+    };
+    WriteCopy {
+        log_id,
+        operations: Arc::new(
+            operations
+                .iter()
+                .zip(outcomes)
+                .filter_map(select_operation)
+                .collect(),
+        ),
+    }
+}
+
+/// The leader's own position is its last synced entry, like a follower's.
+fn list_durable_logs(
+    metrics: &RaftMetrics<Types>,
+) -> impl Iterator<Item = (RaftId, Option<LogId>)> {
+    (metrics.replication.iter().flatten()).map(|(raft_id, matched)| (*raft_id, *matched))
+}
+
+/// Waits until as many machines hold the committed write with `log_id` durably as an acknowledgement needs.
+pub(crate) async fn wait_for_copies(
+    node: &Node,
+    replica: &Replica,
+    (log_id, is_small): (LogId, bool),
+    create_copy: impl Fn() -> WriteCopy,
+) -> Result<(), Unavailability> {
+    let required = get_required_copy_count(node.group.len());
+    // An import must not outrun the transfer: a purge of the log would make that start over.
+    let max_log_bytes =
+        (node.options.retained_log_bytes).saturating_mul(CATCH_UP_RETENTION_FACTOR / 2);
+    let may_copy = node.group.len() == GROUP_SIZE
+        && (is_small || replica.storage.log.get_total_bytes() < max_log_bytes);
+    let copy = async {
+        let holder = send_copy(node, replica, log_id, create_copy).await?;
+        wait_for_logs(replica, log_id, required - 1, Some(holder)).await?;
+        let mut newest_copied = replica.write_copies.newest_copied.lock();
+        *newest_copied = newest_copied.max(Some(log_id));
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        result = wait_for_logs(replica, log_id, required, None) => result,
+        result = copy, if may_copy => result,
+    }
+}
+
+/// Waits until `required` machines other than `excluded_node` have synced `log_id`.
+async fn wait_for_logs(
+    replica: &Replica,
+    log_id: LogId,
+    required: usize,
+    excluded_node: Option<u8>,
+) -> Result<(), Unavailability> {
+    wait_for_metrics(replica, |metrics| {
+        let logs = list_durable_logs(metrics)
+            .filter(|(raft_id, _)| Some(raft_id.get_node()) != excluded_node);
+        (count_copies(logs, log_id) >= required).then_some(())
+    })
+    .await
+}
+
+/// Returns the first result of `find` while this node leads.
+async fn wait_for_metrics<T>(
+    replica: &Replica,
+    find: impl Fn(&RaftMetrics<Types>) -> Option<T>,
+) -> Result<T, Unavailability> {
+    let mut metrics = replica.raft.metrics();
+    loop {
+        match &*metrics.borrow_watched() {
+            current if current.replication.is_none() => return Err(Unavailability::NoLeader),
+            current => {
+                if let Some(value) = find(current) {
+                    return Ok(value);
+                }
+            }
+        }
+        (metrics.changed().await).map_err(|_| Unavailability::Recovering)?;
+    }
+}
+
+/// Waits until a node that lacks `log_id` is a learner or needs a snapshot. Returns it once it has synced a copy.
+async fn send_copy(
+    node: &Node,
+    replica: &Replica,
+    log_id: LogId,
+    create_copy: impl Fn() -> WriteCopy,
+) -> Result<u8, Unavailability> {
+    let find_runs = |metrics: &RaftMetrics<Types>| {
+        let membership = metrics.membership_config.membership();
+        let holders = Vec::from_iter(
+            list_durable_logs(metrics).filter(|&(_, matched)| matched >= Some(log_id)),
+        );
+        let runs = Vec::from_iter(list_durable_logs(metrics).filter(|&(raft_id, matched)| {
+            let is_learner = membership
+                .non_write_voter_ids()
+                .any(|learner| learner == raft_id);
+            (is_learner || matched < metrics.purged)
+                && holders
+                    .iter()
+                    .all(|(holder, _)| holder.get_node() != raft_id.get_node())
+        }));
+        (!runs.is_empty()).then_some(runs)
+    };
+    loop {
+        let runs = wait_for_metrics(replica, find_runs).await?;
+        let calls = runs.into_iter().map(|(target, _)| {
+            let message = Box::new(RaftMessage::KeepCopy(create_copy()));
+            let call = (node.links).call(
+                target.get_node(),
+                Request::Raft { target, message },
+                node.get_request_timeout(),
+            );
+            Box::pin(async move { call.await.map(|()| target.get_node()) })
+        });
+        if let Ok(holder) = select_ok(calls).await.map(|(holder, _)| holder) {
+            return Ok(holder);
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+pub(crate) async fn keep_copy(
+    node: &Node,
+    replica: &Replica,
+    copy: WriteCopy,
+) -> Result<(), Unavailability> {
+    let directory = node.directory.clone();
+    let result = spawn_blocking(move || directory.write_copy(&copy)).await;
+    replica.write_copies.additions.notify_one();
+    let result = result.map_err(io::Error::from).flatten();
+    Ok(result.inspect_err(|error| tracing::warn!(%error, "cannot store a write copy"))?)
+}
+
+/// Removes this node's copies whenever it is up to date.
+pub(crate) async fn run_copy_removal(node: &Node, replica: &Replica) {
+    loop {
+        while !node.is_up_to_date() || remove_copies(node, replica).await.is_err() {
+            sleep(RETRY_INTERVAL).await;
+        }
+        replica.write_copies.additions.notified().await;
+    }
+}
+
+pub(crate) async fn list_copies(node: &Node, replica: &Replica) -> io::Result<Vec<LogId>> {
+    let directory = node.directory.clone();
+    (replica.storage.disk)
+        .run(move || directory.list_copies())
+        .await
+}
+
+async fn remove_copies(node: &Node, replica: &Replica) -> Result<(), Unavailability> {
+    let (disk, log_ids) = (&replica.storage.disk, list_copies(node, replica).await?);
+    if log_ids.is_empty() {
+        return Ok(());
+    }
+    // The state then has each listed write that is in the group's history.
+    crate::lease::read_current_state(node, replica, true).await?;
+    let mut is_applied = Vec::new();
+    for &log_id in &log_ids {
+        is_applied.push(replica.has_applied_entry(log_id).await?);
+    }
+    replica.storage.sync_state().await?;
+    for (log_id, is_applied) in log_ids.into_iter().zip(is_applied) {
+        if !is_applied {
+            commit_lost_write(node, log_id).await?;
+        }
+        let directory = node.directory.clone();
+        disk.run(move || directory.delete_copy(log_id)).await?;
+    }
+    Ok(())
+}
+
+async fn commit_lost_write(node: &Node, log_id: LogId) -> Result<(), Unavailability> {
+    let directory = node.directory.clone();
+    let result = spawn_blocking(move || directory.read_copy(log_id)).await;
+    let operations = match result.map_err(io::Error::from).flatten() {
+        Err(error) if Failure::from_error(&error) == Failure::Corrupt => {
+            tracing::error!(%error, %log_id, "discarding a write copy that is incomplete or corrupt");
+            return Ok(());
+        }
+        result => result?,
+    };
+    if !operations.is_empty() {
+        tracing::warn!(%log_id, "committing a write again that the store's history lacks");
+        let deadline = Instant::now() + node.get_request_timeout();
+        let (position, _) = commit_operations(
+            node,
+            Arc::new(operations),
+            HistoryRequirement::Current,
+            deadline,
+        )
+        .await?;
+        pass_gate(node, position, false).await?;
+    }
+    Ok(())
+}

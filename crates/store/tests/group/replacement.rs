@@ -1,0 +1,164 @@
+//! A node that receives a snapshot: writes in the meantime, and interruptions.
+
+use std::fs;
+use std::time::Duration;
+
+use nilhaven_store::{HistoryError, Role, SaveOutcome, build_initial_state};
+
+use crate::harness::{
+    Group, create_report, create_reports, create_storage_keys, look_up, save_with_retries,
+    wait_until,
+};
+
+/// Starts a group whose first `report_count` reports are in no log, and empties a follower, which it returns.
+async fn start_with_empty_follower(size: usize, report_count: u64) -> (Group, usize) {
+    let mut group = Group::new(size);
+    let directories = Vec::from_iter((0..size).map(|node| group.get_data_directory(node)));
+    let reports = create_reports(0..report_count);
+    build_initial_state(&directories, &create_storage_keys(), reports, None).unwrap();
+    group.start_all().await;
+    let follower = (group.find_leader().await + 1) % size;
+    group.kill_node(follower);
+    group.erase_disk(follower);
+    (group, follower)
+}
+
+/// A file in the way makes each transfer fail.
+fn start_with_blocked_transfer(group: &mut Group, node: usize) -> std::path::PathBuf {
+    let path = group.get_data_directory(node).join("partial-state");
+    fs::create_dir(group.get_data_directory(node)).unwrap();
+    fs::write(&path, "").unwrap();
+    group.start_node(node);
+    path
+}
+
+fn count_copies(group: &Group, node: usize) -> usize {
+    fs::read_dir(group.get_data_directory(node).join("write-copies")).map_or(0, Iterator::count)
+}
+
+#[tokio::test]
+async fn three_nodes_acknowledge_writes_while_one_lacks_the_state() {
+    let (mut group, new_node) = start_with_empty_follower(3, 10).await;
+    let blocker = start_with_blocked_transfer(&mut group, new_node);
+    let leader = group.get_store(group.find_leader().await);
+    save_with_retries(leader, create_reports(10..11)).await;
+    assert!(count_copies(&group, new_node) > 0);
+    assert_eq!(group.get_store(new_node).get_status().role, Role::Joining);
+    assert_eq!(look_up(group.get_store(new_node), 10), None);
+
+    group.set_partition(new_node, true, true);
+    assert!(leader.save_reports(create_reports(11..12)).await.is_err());
+    group.set_partition(new_node, false, false);
+    fs::remove_file(blocker).unwrap();
+    group.wait_for_report_count(10, 1).await;
+    wait_until("the copies are deleted", || {
+        count_copies(&group, new_node) == 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
+    let (mut group, new_node) = start_with_empty_follower(3, 10).await;
+    let blocker = start_with_blocked_transfer(&mut group, new_node);
+    let leader = group.get_store(group.find_leader().await);
+    save_with_retries(leader, create_reports(10..12)).await;
+    let conflict = save_with_retries(leader, vec![create_report("report-2", &[99])]).await;
+    assert_eq!(conflict, [SaveOutcome::Conflict]);
+    for report_id in ["report-1", "report-11"] {
+        leader.retract_report(report_id).await.unwrap();
+    }
+    group.witness.send_replace(leader.get_leader_witness());
+
+    group.kill_all();
+    group.erase_disk((new_node + 1) % 3);
+    group.erase_disk((new_node + 2) % 3);
+    fs::remove_file(blocker).unwrap();
+    group.start_stopped_nodes();
+    wait_until("the group is behind", || {
+        (group.list_running()).all(|(_, store)| store.check_history() == Err(HistoryError::Behind))
+    })
+    .await;
+    let store = group.get_store(0);
+    store.restore_reports(create_reports(0..2)).await.unwrap();
+    assert!(store.accept_loss(None).await.unwrap());
+    wait_until("the copies are committed", || {
+        count_copies(&group, new_node) == 0
+    })
+    .await;
+    for (token_number, expected) in [(0, 1), (1, 0), (10, 1), (11, 0), (99, 0)] {
+        group.wait_for_report_count(token_number, expected).await;
+    }
+}
+
+/// Starts `node` on a slow link. Once its transfer has reached the records, returns the ID of their data key.
+async fn start_slow_transfer(group: &mut Group, node: usize) -> Vec<u8> {
+    group.start_node(node);
+    group.set_link_delay(node, Duration::from_millis(200));
+    let path = group.get_data_directory(node).join("partial-state");
+    wait_until("the index has arrived", || path.join("OFFER").exists()).await;
+    fs::read(path.join("records/KEY-ID")).unwrap()
+}
+
+async fn assert_transfer_resumed(group: &Group, node: usize, key_id: &[u8], report_count: u64) {
+    group.wait_until_ready().await;
+    let path = group.get_data_directory(node);
+    assert_eq!(
+        fs::read(path.join("state-1/records/KEY-ID")).unwrap(),
+        key_id
+    );
+    assert!(!path.join("partial-state").exists());
+    let (mut after, mut exported_count) = (None, 0);
+    loop {
+        let page = group
+            .get_store(node)
+            .export_reports(after, 1000)
+            .await
+            .unwrap();
+        exported_count += page.len() as u64;
+        let Some(last) = page.last() else { break };
+        after = Some(last.report_id.clone());
+    }
+    assert_eq!(exported_count, report_count);
+    assert_eq!(group.get_store(node).get_status().token_count, report_count);
+}
+
+#[tokio::test]
+async fn transfer_resumes_after_a_restart_of_the_receiver() {
+    let (mut group, new_node) = start_with_empty_follower(3, 50_000).await;
+    let key_id = start_slow_transfer(&mut group, new_node).await;
+    group.kill_node(new_node);
+    group.start_node(new_node);
+    save_with_retries(
+        group.get_store((new_node + 1) % 3),
+        create_reports(50_000..50_001),
+    )
+    .await;
+    assert_transfer_resumed(&group, new_node, &key_id, 50_001).await;
+}
+
+#[tokio::test]
+async fn transfer_resumes_under_another_leader() {
+    let (mut group, new_node) = start_with_empty_follower(5, 50_000).await;
+    let key_id = start_slow_transfer(&mut group, new_node).await;
+    let source = group.find_leader().await;
+    group.set_partition(source, true, true);
+    let other = (0..5)
+        .find(|node| ![source, new_node].contains(node))
+        .unwrap();
+    save_with_retries(group.get_store(other), create_reports(50_000..50_001)).await;
+    group.set_link_delay(new_node, Duration::ZERO);
+    group.set_partition(source, false, false);
+    assert_transfer_resumed(&group, new_node, &key_id, 50_001).await;
+}
+
+#[tokio::test]
+async fn transfer_starts_over_once_its_source_has_restarted() {
+    let (mut group, new_node) = start_with_empty_follower(5, 50_000).await;
+    start_slow_transfer(&mut group, new_node).await;
+    let source = group.find_leader().await;
+    group.kill_node(source);
+    group.set_link_delay(new_node, Duration::ZERO);
+    group.start_all().await;
+    assert_eq!(group.get_store(new_node).get_status().token_count, 50_000);
+}

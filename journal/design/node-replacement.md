@@ -1,0 +1,30 @@
+# Saves while a node is replaced, and transfers that resume
+
+**Problem.** An acknowledgement needs three disks, so a group of three saved nothing while one node received a snapshot: 27 s at 20 million identifiers, and minutes for the largest member.
+Any interruption, even a leader's pause of 3 s, made the transfer start over.
+
+## The third copy
+
+| option | finding |
+|---|---|
+| acknowledge with two copies meanwhile | It breaks the promise of three disks. |
+| let Raft install the snapshot's position at once, and append before the state arrives | The node's log would then be as high as any, without a state. Recovery, attestation and admission compare logs, and each would need an exception. |
+| **a file for each committed write, outside Raft** | Chosen. Only the leader's count of copies changes, and only with three nodes, where both complete nodes then have each acknowledged write. |
+
+A copy that nothing reads would be no copy. So a node whose copy is not in the group's history commits it again, once that history is current: after the restore, so that amendments find their reports.
+The witness counts the copies too. Otherwise the loss of both complete disks could pass unnoticed.
+
+The loss of both other disks during a transfer still loses what the new node had not received, as it always did. The copies keep the writes of that time.
+
+An import could outrun the transfer, and make the leader purge the entries after the snapshot. Large writes therefore get copies only while the log is under half of its limit, and then wait as before.
+
+## Resuming
+
+| option | finding |
+|---|---|
+| send the engine's files | Replicas merge independently, and each encrypts under its own key. |
+| continue from any newer snapshot, and compare ranges by hash | Random report IDs change every range. |
+| **the receiver fetches from the first sender, which keeps its snapshot open** | Chosen. A new leader lets it finish, and then appends the entries up to its own snapshot, which is what Raft believes it has sent. |
+
+Records are fetched after a key, and ingested in segments of 64 MiB, so the last key on disk is the position after a crash. The index can be read only once. It goes first, so a crash during it loses little.
+A restart of the sender closes its snapshot, and the transfer starts over.
