@@ -77,8 +77,8 @@ pub use staging::{
     StagedPosition,
 };
 pub use status::{
-    AggregatorLink, MemberHealth, NodeRole, NodeStatus, Status, StoreState, TrafficSample,
-    TrafficWindow,
+    AggregatorLink, MemberHealth, NodeRole, NodeStatus, StagedMember, Status, StoreState,
+    TrafficSample, TrafficWindow,
 };
 pub use time_range::TimeRange;
 pub use token::{

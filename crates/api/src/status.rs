@@ -78,7 +78,10 @@ pub struct NodeStatus {
     /// How that manifest weakens the member's privacy, while its operator has not approved it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub required_approval: Option<String>,
-    /// Number of members in that manifest.
+    /// Whether that manifest stages the member, so that its reports count in no verdict.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub staged: bool,
+    /// Number of members in that manifest that are not staged.
     pub member_count: u16,
     /// The threshold k of that manifest.
     pub min_responders: u16,
@@ -104,9 +107,12 @@ pub struct NodeStatus {
     /// Why the node declined its latest batch, if it did so in the last minute; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decline_cause: Option<String>,
-    /// The health of each member; aggregators only.
+    /// The health of each member that is not staged; aggregators only.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub members: Vec<MemberHealth>,
+    /// The other members; aggregators only.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub staged_members: Vec<StagedMember>,
 }
 
 /// The state of the link to one aggregator node.
@@ -206,6 +212,23 @@ pub struct MemberHealth {
     pub queries: Option<crate::QueryForecast>,
     /// Duration of the ongoing absence, if `answering` is false.
     pub absent_for_ms: Option<u64>,
+    /// Queries of the member that this aggregator has counted since it started.
+    pub query_count: u64,
+}
+
+/// A member that counts in no verdict yet, as an aggregator sees it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedMember {
+    /// The member's ID in the manifest.
+    pub id: u16,
+    /// The member's name.
+    pub name: String,
+    /// Number of the member's nodes that are connected to this aggregator.
+    pub connected_nodes: u8,
+    /// Whether the member would answer batches.
+    pub ready: bool,
+    /// Whether its holders have its tables.
+    pub covered: bool,
     /// Queries of the member that this aggregator has counted since it started.
     pub query_count: u64,
 }

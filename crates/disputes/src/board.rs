@@ -120,7 +120,7 @@ impl Board {
             // A replacement of an aggregator lacks the seeds of earlier versions.
             if *count < MAX_COLLECTIONS_PER_MEMBER && !secrets.seeds.is_empty() {
                 *count += 1;
-                let slots = manifest.members.iter().map(|member| (member.id, None));
+                let slots = manifest.list_counted_ids().map(|member| (member, None));
                 self.collections.insert(id, slots.collect());
             }
             return OfferResult::Listed;
@@ -129,7 +129,9 @@ impl Board {
             return OfferResult::Listed;
         }
         // Both are in ascending order of member ID.
-        let votes = votes.values().flatten().zip(&secrets.seeds);
+        let seeds = (manifest.members.iter().zip(&secrets.seeds))
+            .filter_map(|(member, seeds)| (!member.is_staged).then_some(seeds));
+        let votes = votes.values().flatten().zip(seeds);
         OfferResult::Counted(compute_share(notice, votes))
     }
 

@@ -84,7 +84,7 @@ pub fn open_count(
     shares: &[(u8, Share)],
 ) -> Option<DisputeCount> {
     let sum_key = derive_sum_key(notice, sealing_key, notice.unseal_token(sealing_key)?);
-    let member_count = manifest.members.len() as u16;
+    let member_count = manifest.list_counted_ids().count() as u16;
     let decode_count = |quorum: Vec<&(u8, Share)>| {
         let points = (quorum.into_iter()).map(|(relay, share)| (*relay, convert_elements(share.0)));
         let sum = reconstruct_contribution(points);

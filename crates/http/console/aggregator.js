@@ -17,7 +17,7 @@ const countAnswering = (status) => status.members.filter((member) => member.answ
 function recordSample(status) {
   const current = {
     timeMs: performance.now(),
-    queryCount: sumValues(status.members.map((member) => member.query_count)),
+    queryCount: sumValues([...status.members, ...(status.staged_members ?? [])].map((member) => member.query_count)),
     cpuUs: status.cpu_us,
   };
   const elapsedS = previous ? (current.timeMs - previous.timeMs) / 1000 : 0;
@@ -48,8 +48,12 @@ function describeMember(member, isCohortWhole, isNodeReady) {
   return [fault?.tone ?? (isCohortWhole ? tone : "warning"), text];
 }
 
-function createMemberTile(member, isCohortWhole, isNodeReady) {
-  const [tone, state] = describeMember(member, isCohortWhole, isNodeReady);
+function describeStagedMember(member) {
+  if (!member.ready) return ["neutral", "staged, no ready node"];
+  return ["neutral", member.covered ? "staged, can be activated" : "staged, not covered yet"];
+}
+
+function createMemberTile(member, [tone, state]) {
   return createElement(
     "div",
     `member ${tone}`,
@@ -111,6 +115,7 @@ export function renderAggregatorView(status) {
   ];
   setChildren("charts", ...charts.map(createChart));
   const createCohort = (cohort) =>
-    createElement("div", "cohort", ...cohort.map((each) => createMemberTile(each, isWhole(cohort), status.ready)));
-  setChildren("cohorts", ...cohorts.map(createCohort));
+    createElement("div", "cohort", ...cohort.map((each) => createMemberTile(each, describeMember(each, isWhole(cohort), status.ready))));
+  const stagedTiles = (status.staged_members ?? []).map((each) => createMemberTile(each, describeStagedMember(each)));
+  setChildren("cohorts", ...cohorts.map(createCohort), ...stagedTiles);
 }

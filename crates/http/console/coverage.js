@@ -18,6 +18,10 @@ const UNCOVERED_REASONS = {
 
 function describeCoverage(status) {
   const { covered, reason, maintenance, table_holders: tableHolders, key_holders: keyHolders } = status.coverage;
+  if (status.staged) {
+    const readiness = covered ? "It is covered, and can be activated." : `It is not covered. ${UNCOVERED_REASONS[reason]}`;
+    return ["neutral", "staged", "Your reports count in no verdict until your organization is activated.", readiness];
+  }
   if (!covered) {
     const text = `Verdicts would omit your organization's reports, and its cohort mates', if all of its nodes stopped. ${UNCOVERED_REASONS[reason]}`;
     return ["warning", "not covered", "Postpone maintenance.", text];

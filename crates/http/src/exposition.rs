@@ -147,6 +147,10 @@ fn record_links(node: &NodeStatus) {
 }
 
 fn record_members(node: &NodeStatus) {
+    for member in &node.staged_members {
+        counter!("nilhaven_member_queries_total", "member" => member.name.clone())
+            .absolute(member.query_count);
+    }
     for member in &node.members {
         let labels = [("member", member.name.clone())];
         gauge!("nilhaven_member_answering", &labels).set(u8::from(member.answering));

@@ -1,6 +1,6 @@
 //! Assignment of members to cohorts, and the availability that results.
 
-use crate::MemberId;
+use crate::{Grouping, MemberId};
 
 /// Partitions `members` into cohorts of `cohort_size`, changing `previous` as little as possible.
 ///
@@ -48,45 +48,11 @@ pub fn assign_cohorts(
     result
 }
 
-/// Returns how many members, whichever they are, may be absent while every querier still gets
-/// `min_responders` responders, or `None` if `min_responders` exceeds the member count.
-///
-/// An absent member excludes its whole cohort, except the querier, which counts by itself. A
-/// querier's only mate is counted or excluded together with the cyclic successor of its cohort.
+/// See [`Grouping::count_tolerated_absences`], for `cohorts` in which each is the successor of the one before.
 pub fn count_tolerated_absences(cohorts: &[Vec<MemberId>], min_responders: u16) -> Option<usize> {
-    let sizes: Vec<usize> = cohorts.iter().map(Vec::len).collect();
-    let member_count: usize = sizes.iter().sum();
-    let spare_count = member_count.checked_sub(usize::from(min_responders))?;
-    let count_for_querier = |querier_cohort: usize| {
-        let mut units = sizes.clone();
-        if sizes[querier_cohort] == 2 && sizes.len() > 1 {
-            let successor = (querier_cohort + 1) % sizes.len();
-            units[querier_cohort] += std::mem::take(&mut units[successor]);
-        }
-        units[querier_cohort] = units[querier_cohort].saturating_sub(1);
-        units.push(1);
-        // The worst case places each absence in the largest unit that is still counted.
-        units.sort_unstable_by(|left, right| right.cmp(left));
-        let mut excluded_count = 0;
-        let affordable = units.iter().take_while(|&&unit| {
-            excluded_count += unit;
-            unit > 0 && excluded_count <= spare_count
-        });
-        affordable.count()
+    let grouping = Grouping {
+        cohorts: cohorts.to_vec(),
+        ..Grouping::default()
     };
-    (0..sizes.len()).map(count_for_querier).min()
-}
-
-/// Partitions the members other than `querier` into the units that count in its sums whole or not at all.
-pub(crate) fn list_units(cohorts: &[Vec<MemberId>], querier: MemberId) -> Vec<Vec<MemberId>> {
-    let mut units = cohorts.to_vec();
-    if let Some(own) = cohorts.iter().position(|cohort| cohort.contains(&querier)) {
-        units[own].retain(|&member| member != querier);
-        if units[own].len() == 1 {
-            let successor = std::mem::take(&mut units[(own + 1) % cohorts.len()]);
-            units[own].extend(successor);
-        }
-    }
-    units.retain(|unit| !unit.is_empty());
-    units
+    grouping.count_tolerated_absences(cohorts.concat(), min_responders)
 }

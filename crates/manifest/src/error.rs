@@ -123,6 +123,19 @@ pub enum SuccessionError {
         /// The version that it was sealed for.
         version: u32,
     },
+    /// The activated members would not hide each other.
+    #[error(
+        "the version activates {found} staged members; at least {required} must be activated together, or verdicts from before and after it reveal their levels"
+    )]
+    TooFewActivated {
+        /// The number of activated members.
+        found: usize,
+        /// [`crate::MIN_ACTIVATED_MEMBERS`], or `cohort_size` if that is higher.
+        required: usize,
+    },
+    /// A member that counts would stop counting without being removed.
+    #[error("member {0:?} already counts, and cannot be staged")]
+    StagedAgain(String),
     /// The members changed and the sealing key did not.
     #[error("a change of members requires a new sealing key")]
     SealingKeyNotRotated,

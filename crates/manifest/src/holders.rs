@@ -1,6 +1,6 @@
 //! Assignment of the members that answer for an absent one.
 
-use crate::{Manifest, hash_value};
+use crate::{Manifest, MemberEntry, hash_value};
 
 /// The most holders of each kind that an owner has.
 pub const MAX_HOLDERS_PER_KIND: usize = 4;
@@ -13,6 +13,13 @@ pub struct Holders {
     pub table: Vec<usize>,
     /// The members that get the tables' keys.
     pub key: Vec<usize>,
+}
+
+impl MemberEntry {
+    /// Returns whether the member is neither staged nor a possible aggregator.
+    pub fn may_be_holder(&self) -> bool {
+        !self.is_staged && !self.declaration.runs_aggregator
+    }
 }
 
 impl Manifest {
@@ -30,7 +37,7 @@ impl Manifest {
             )
         });
         let mut assignment = vec![Holders::default(); ring.len()];
-        let is_eligible = |index: &usize| !self.members[*index].declaration.runs_aggregator;
+        let is_eligible = |index: &usize| self.members[*index].may_be_holder();
         let eligible: Vec<usize> = ring.iter().copied().filter(is_eligible).collect();
         // Two turns of the ring, so that every owner's candidates are one slice.
         let (two_turns, mut start) = (eligible.repeat(2), 0);

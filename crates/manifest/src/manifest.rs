@@ -1,11 +1,13 @@
 //! The manifest's contents and accessors.
 
+use std::collections::BTreeMap;
+
 use nilhaven_crypto::{oprf::PublicKeys, signing::Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, Declaration, Enrolment, MemberId, OrganizationKeys, Policy, Role, SealedSealingKey,
-    SealedSeeds, Signed, cohorts::assign_cohorts, hash_value, statement::hash_json,
+    SealedSeeds, Signed, hash_value, statement::hash_json,
 };
 
 /// One version of a consortium's membership, keys and rules.
@@ -23,8 +25,11 @@ pub struct Manifest {
     pub min_responders: u16,
     /// The smallest size of a cohort.
     pub cohort_size: u16,
-    /// A partition of the members. Its order defines each cohort's cyclic successor.
+    /// A partition of the members that are not staged.
     pub cohorts: Vec<Vec<MemberId>>,
+    /// By cohort index, the successor of each pair for which that is not the next cohort in cyclic order.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub cohort_successors: BTreeMap<usize, usize>,
     /// Maps sums to verdicts.
     pub policy: Policy,
     /// How long a query ID can be retried, in seconds.
@@ -63,6 +68,9 @@ pub struct MemberEntry {
     pub id: MemberId,
     /// See [`Enrolment::name`].
     pub name: String,
+    /// Whether the member only queries and saves reports: it is in no sum, and is nobody's holder.
+    #[serde(rename = "staged", default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_staged: bool,
     /// The member's rate limits.
     pub quotas: Quotas,
     /// See [`Enrolment::keys`].
@@ -194,6 +202,18 @@ impl Manifest {
         self.member_index(member).map(|index| &self.members[index])
     }
 
+    /// Lists the members that are not staged, in ascending order.
+    pub fn list_counted_ids(&self) -> impl Iterator<Item = MemberId> + Clone {
+        let counted = self.members.iter().filter(|entry| !entry.is_staged);
+        counted.map(|entry| entry.id)
+    }
+
+    /// Returns whether `member` is listed and not staged.
+    pub fn is_counted(&self, member: MemberId) -> bool {
+        self.get_member(member)
+            .is_some_and(|entry| !entry.is_staged)
+    }
+
     /// Returns the entry of the member called `name`.
     pub fn find_member(&self, name: &str) -> Option<&MemberEntry> {
         self.members.iter().find(|entry| entry.name == name)
@@ -223,13 +243,16 @@ impl Manifest {
     }
 
     /// Returns the lowest format version that can express the manifest. Format 2 adds
-    /// [`Self::roster`] and [`MemberEntry::declaration`], and format 3 [`Self::authenticates_sums`].
+    /// [`Self::roster`] and [`MemberEntry::declaration`], format 3 [`Self::authenticates_sums`],
+    /// and format 4 [`MemberEntry::is_staged`] and [`Self::cohort_successors`].
     pub fn get_format(&self) -> u32 {
         let has_declaration = self
             .members
             .iter()
             .any(|entry| !entry.declaration.is_empty());
-        if self.authenticates_sums {
+        if self.members.iter().any(|entry| entry.is_staged) || !self.cohort_successors.is_empty() {
+            4
+        } else if self.authenticates_sums {
             3
         } else if self.roster > 0 || has_declaration {
             2
@@ -246,12 +269,6 @@ impl Manifest {
         self.next_member_id = self.next_member_id.saturating_add(1);
         self.members.push(MemberEntry::new(id, enrolment, quotas));
         id
-    }
-
-    /// Updates the cohorts after a change of the members or of `cohort_size`.
-    pub fn reassign_cohorts(&mut self) {
-        let members: Vec<MemberId> = self.members.iter().map(|entry| entry.id).collect();
-        self.cohorts = assign_cohorts(&self.cohorts, &members, self.cohort_size);
     }
 
     /// Returns the signed enrolment of every aggregator, then of every member.
@@ -277,6 +294,7 @@ impl Manifest {
             min_responders: terms.min_responders,
             cohort_size: terms.cohort_size,
             cohorts: Vec::new(),
+            cohort_successors: BTreeMap::new(),
             policy: terms.policy,
             retention_s: terms.retention_s,
             normalization_version: nilhaven_identifier::NORMALIZATION_VERSION,
@@ -315,6 +333,7 @@ impl MemberEntry {
         Self {
             id,
             name: enrolment.statement.name,
+            is_staged: false,
             quotas,
             keys: enrolment.statement.keys,
             ca_certificates: enrolment.statement.ca_certificates,

@@ -1,6 +1,6 @@
 //! The rules for what one manifest version may change.
 
-use crate::{Enrolment, Manifest, MemberEntry, SuccessionError};
+use crate::{Enrolment, MIN_ACTIVATED_MEMBERS, Manifest, MemberEntry, SuccessionError};
 
 impl Manifest {
     /// Checks that this manifest or draft may follow `previous`. It verifies no signature.
@@ -51,6 +51,11 @@ impl Manifest {
         for entry in &self.members {
             self.check_member_succession(entry, previous)?;
         }
+        let found = self.list_activated(previous).len();
+        let required = MIN_ACTIVATED_MEMBERS.max(self.cohort_size.into());
+        if (1..required).contains(&found) {
+            return Err(SuccessionError::TooFewActivated { found, required });
+        }
         self.check_sealing_key_succession(previous)
     }
 
@@ -96,6 +101,9 @@ impl Manifest {
     ) -> Result<(), SuccessionError> {
         let old = previous.get_member(new.id);
         match old {
+            Some(old) if new.is_staged && !old.is_staged => {
+                return Err(SuccessionError::StagedAgain(new.name.clone()));
+            }
             Some(old) => check_enrolment_revision(
                 &new.to_enrolment(&self.consortium).statement,
                 &old.to_enrolment(&self.consortium).statement,

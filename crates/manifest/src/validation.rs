@@ -147,7 +147,7 @@ impl Manifest {
         self.validate_cohorts()?;
         self.validate_routing()?;
         self.validate_secrets()?;
-        let (min_responders, member_count) = (self.min_responders, self.members.len());
+        let (min_responders, member_count) = (self.min_responders, self.list_counted_ids().count());
         require!(
             (1..=member_count).contains(&usize::from(min_responders)),
             "min_responders",
@@ -222,7 +222,10 @@ impl Manifest {
     }
 
     fn validate_cohorts(&self) -> Result<(), ManifestError> {
-        let (cohort_size, member_count) = (usize::from(self.cohort_size), self.members.len());
+        let (cohort_size, member_count) = (
+            usize::from(self.cohort_size),
+            self.list_counted_ids().count(),
+        );
         require!(
             (1..=member_count).contains(&cohort_size),
             "cohort_size",
@@ -238,12 +241,21 @@ impl Manifest {
         let mut assigned = self.cohorts.concat();
         assigned.sort_unstable();
         require!(
-            assigned
-                .iter()
-                .eq(self.members.iter().map(|entry| &entry.id)),
+            assigned.into_iter().eq(self.list_counted_ids()),
             "cohorts",
-            "every member must be in exactly one cohort"
+            "every member must be in exactly one cohort, or be staged and in none"
         );
+        for (&index, &successor) in &self.cohort_successors {
+            require!(
+                self.cohorts
+                    .get(index)
+                    .is_some_and(|cohort| cohort.len() == 2)
+                    && successor < self.cohorts.len()
+                    && successor != index,
+                "cohort_successors",
+                "cohort {index} must be a pair, and its successor {successor} another cohort"
+            );
+        }
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Manifest, MemberId, cohorts::assign_cohorts};
+use crate::{Grouping, Manifest, MemberId};
 
 /// A change that lets others learn more about a member's levels.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,10 +37,10 @@ impl fmt::Display for Weakening {
 }
 
 impl Manifest {
-    /// Returns the cohorts that a draft with this version's members and `cohort_size` gets after the
+    /// Returns the grouping that a draft with this version's members and `cohort_size` gets after the
     /// nonempty chain `earlier`.
-    pub fn derive_cohorts(&self, earlier: &[&Manifest]) -> Vec<Vec<MemberId>> {
-        self.adapt_cohorts(earlier[self.find_cohort_source(earlier)])
+    pub fn derive_grouping(&self, earlier: &[&Manifest]) -> Grouping {
+        self.adapt_grouping(earlier[self.find_cohort_source(earlier)])
     }
 
     /// Returns the index of the version whose cohorts this one continues. That is the last one,
@@ -50,11 +50,6 @@ impl Manifest {
             .rposition(|version| version.cohort_size >= self.cohort_size)
             .filter(|&index| earlier[index].cohort_size == self.cohort_size)
             .unwrap_or(earlier.len() - 1)
-    }
-
-    fn adapt_cohorts(&self, source: &Manifest) -> Vec<Vec<MemberId>> {
-        let members: Vec<_> = self.members.iter().map(|entry| entry.id).collect();
-        assign_cohorts(&source.cohorts, &members, self.cohort_size)
     }
 
     fn list_lower_settings(&self, approved: &Manifest) -> Vec<Weakening> {
@@ -148,8 +143,9 @@ pub fn list_unapproved_versions(
         };
         let earlier = &chain[..index];
         let source = manifest.find_cohort_source(earlier);
+        let grouping = manifest.get_grouping();
         let continues_from = |source: &Manifest| {
-            manifest.cohorts == source.cohorts || manifest.cohorts == manifest.adapt_cohorts(source)
+            grouping == source.get_grouping() || grouping == manifest.adapt_grouping(source)
         };
         let is_raised_from_lower =
             earlier[source].cohort_size < approved.cohort_size.min(manifest.cohort_size);

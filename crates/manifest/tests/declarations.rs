@@ -208,7 +208,7 @@ fn list_pending_versions(
         let mut draft = chain.last().unwrap().draft_successor();
         edit(&mut draft);
         if draft.cohorts == chain.last().unwrap().cohorts {
-            draft.cohorts = draft.derive_cohorts(&Vec::from_iter(&chain));
+            draft.set_grouping(draft.derive_grouping(&Vec::from_iter(&chain)));
         }
         chain.push(draft);
     }
@@ -302,7 +302,7 @@ fn a_size_that_reverts_nothing_continues_the_previous_cohorts() {
             cohort_size,
             ..chain.last().unwrap().draft_successor()
         };
-        let derived = draft.derive_cohorts(&Vec::from_iter(&chain));
+        let derived = draft.derive_grouping(&Vec::from_iter(&chain)).cohorts;
         draft.reassign_cohorts();
         assert_eq!(derived, draft.cohorts, "{cohort_size}");
         chain.push(draft);

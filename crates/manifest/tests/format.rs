@@ -60,8 +60,8 @@ fn reformatting_the_json_keeps_the_hash() {
 fn unreadable_input_names_its_cause() {
     let parse = |bytes: &[u8]| SignedManifest::from_bytes(bytes).unwrap_err();
     assert!(matches!(
-        parse(br#"{"format": 4, "other": 1}"#),
-        ManifestError::UnsupportedFormat(4)
+        parse(br#"{"format": 5, "other": 1}"#),
+        ManifestError::UnsupportedFormat(5)
     ));
     assert!(matches!(
         parse(&vec![b' '; MAX_MANIFEST_BYTES + 1]),

@@ -2,7 +2,8 @@
 //!
 //! Each querier sees the other members as fixed *units* of at least two, which count whole or not
 //! at all. A unit is a cohort, except near the querier. It knows its own level and so hides nobody:
-//! it counts by itself, and its mates form a unit without it. A single mate joins the next cohort.
+//! it counts by itself, and its mates form a unit without it. A single mate joins its cohort's successor.
+//! A staged member is in no cohort, so it never counts, and its units are the cohorts.
 //!
 //! Coordinators apply the rule to masked values and acceptors to mask shares, so the masks cancel
 //! only for a set that obeys it. `journal/design/cohorts.md` compares other rules.
@@ -36,8 +37,8 @@ pub struct WholeCohorts<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResponderSet {
     querier_index: usize,
-    /// The cohorts that make up the unit of the querier's mates. The two may be equal.
-    mate_cohorts: [usize; 2],
+    /// The cohorts that make up the unit of the querier's mates.
+    mate_cohorts: [Option<usize>; 2],
     is_mate_unit_whole: bool,
     /// The size of the set.
     pub counts: MemberCounts,
@@ -85,10 +86,13 @@ impl<'a> WholeCohorts<'a> {
     /// members are live.
     pub fn select_set(&self, querier_index: usize) -> Option<ResponderSet> {
         let own = self.consortium.cohort_indices[querier_index];
-        let joined = get_joined_cohort(self.consortium, own);
+        let mate_cohorts = [
+            own,
+            own.and_then(|own| self.consortium.cohort_successors[own]),
+        ];
         let (mut member_count, mut live_count) = (self.member_count, self.live_count);
         let (mut unit_size, mut unit_live_count, mut missing_count) = (0, 0, 0);
-        for cohort in std::iter::once(own).chain(joined) {
+        for cohort in mate_cohorts.into_iter().flatten() {
             let (size, state) = (self.consortium.cohorts[cohort].len(), self.cohorts[cohort]);
             unit_size += size;
             unit_live_count += state.live_count;
@@ -103,14 +107,14 @@ impl<'a> WholeCohorts<'a> {
         if is_mate_unit_whole {
             member_count += unit_size - missing_count;
             live_count += unit_live_count;
-        } else {
+        } else if own.is_some() {
             member_count += querier_count;
             live_count += usize::from(self.live.contains(querier_index));
         }
         let min_responders = usize::from(self.consortium.manifest.min_responders);
         (live_count >= min_responders).then_some(ResponderSet {
             querier_index,
-            mate_cohorts: [own, joined.unwrap_or(own)],
+            mate_cohorts,
             is_mate_unit_whole,
             counts: MemberCounts {
                 live: live_count as u16,
@@ -164,18 +168,18 @@ impl<'a> WholeCohorts<'a> {
 
     /// Returns whether all members of the cohort of `member_index` are present.
     pub fn is_in_whole_cohort(&self, member_index: usize) -> bool {
-        self.cohorts[self.consortium.cohort_indices[member_index]].missing_count == 0
+        self.consortium.cohort_indices[member_index]
+            .is_some_and(|cohort| self.cohorts[cohort].missing_count == 0)
     }
 
-    /// Returns whether every member is present.
+    /// Returns whether every member that is not staged is present.
     pub(crate) fn are_all_whole(&self) -> bool {
-        self.member_count == self.consortium.cohort_indices.len()
+        self.member_count == self.consortium.counted_member_count
     }
 
     /// Lists the members that are in `set` or in a whole cohort, but not in both. All of them are present.
     fn list_differences(&self, set: &ResponderSet) -> impl Iterator<Item = usize> {
-        let [own, joined] = set.mate_cohorts;
-        let cohorts = std::iter::once(own).chain((joined != own).then_some(joined));
+        let cohorts = set.mate_cohorts.into_iter().flatten();
         let mates = cohorts.flat_map(|cohort| &self.consortium.cohorts[cohort]);
         mates.copied().filter(|&index| {
             let is_counted = self.present.contains(index)
@@ -183,10 +187,4 @@ impl<'a> WholeCohorts<'a> {
             is_counted != self.is_in_whole_cohort(index)
         })
     }
-}
-
-/// Returns the cohort that a single mate joins in queries from cohort `own`.
-fn get_joined_cohort(consortium: &Consortium, own: usize) -> Option<usize> {
-    let next = (own + 1) % consortium.cohorts.len();
-    (consortium.cohorts[own].len() == 2 && next != own).then_some(next)
 }

@@ -23,8 +23,12 @@ pub struct Consortium {
     pub hash: [u8; 32],
     /// The member indices of each cohort.
     pub cohorts: Vec<Vec<usize>>,
-    /// The cohort index of each member index.
-    pub cohort_indices: Vec<usize>,
+    /// The cohort index of each member index; `None` for a staged member.
+    pub cohort_indices: Vec<Option<usize>>,
+    /// [`nilhaven_manifest::Grouping::get_successor`] for each cohort index.
+    pub cohort_successors: Vec<Option<usize>>,
+    /// The number of members that are not staged.
+    pub counted_member_count: usize,
     /// The holders of each member index.
     pub holders: Vec<Holders>,
     /// [`Manifest::hash_holders`] for each member index.
@@ -47,14 +51,19 @@ impl Consortium {
             .iter()
             .map(|cohort| cohort.iter().map(|id| member_indices[id]).collect())
             .collect();
-        let mut cohort_indices = vec![0; manifest.members.len()];
+        let mut cohort_indices = vec![None; manifest.members.len()];
         for (cohort_index, cohort) in cohorts.iter().enumerate() {
             for &member_index in cohort {
-                cohort_indices[member_index] = cohort_index;
+                cohort_indices[member_index] = Some(cohort_index);
             }
         }
         let holders = manifest.assign_holders();
+        let grouping = manifest.get_grouping();
         Self {
+            cohort_successors: (0..cohorts.len())
+                .map(|index| grouping.get_successor(index))
+                .collect(),
+            counted_member_count: manifest.list_counted_ids().count(),
             hash: manifest.hash(),
             holders_hashes: (holders.iter().enumerate())
                 .map(|(index, holders)| manifest.hash_holders(index, holders))
@@ -137,6 +146,11 @@ impl Consortium {
         self.member_indices.get(&member).copied()
     }
 
+    /// Returns whether the member at `member_index` is not staged.
+    pub fn is_counted(&self, member_index: usize) -> bool {
+        self.cohort_indices[member_index].is_some()
+    }
+
     /// Returns the number of aggregators that make a quorum.
     pub fn get_threshold(&self) -> usize {
         usize::from(self.manifest.threshold())
@@ -164,7 +178,7 @@ impl<S> Version<S> {
 #[derive(Debug)]
 pub struct Versions<S> {
     by_number: BTreeMap<u32, Arc<Version<S>>>,
-    /// The highest version that removes a member.
+    /// The highest version that removes a member that was not staged.
     last_removal: Option<Arc<Version<S>>>,
     /// The versions that weaken the local member's privacy, and that its operator has not approved.
     pub unapproved: BTreeSet<u32>,
@@ -198,8 +212,8 @@ impl<S> Versions<S> {
         let mut is_removal = false;
         if let Some((_, previous)) = self.by_number.range(..number).next_back() {
             version.consortium.inherit_holders(&previous.consortium);
-            is_removal = (previous.consortium.manifest.members.iter())
-                .any(|entry| version.consortium.get_member_index(entry.id).is_none());
+            is_removal = (previous.consortium.manifest.list_counted_ids())
+                .any(|member| version.consortium.get_member_index(member).is_none());
         }
         let version = Arc::new(version);
         if is_removal {

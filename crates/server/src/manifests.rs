@@ -167,7 +167,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             required_approval: (self.approval.as_ref())
                 .and_then(|approval| approval.lock().required_action.clone()),
             manifest_hash: hex::encode(newest.hash),
-            member_count: newest.manifest.members.len() as u16,
+            member_count: newest.counted_member_count as u16,
             min_responders: newest.manifest.min_responders,
             external_bytes_sent: (endpoints.iter())
                 .map(|endpoint| endpoint.get_byte_counts().external_sent)

@@ -12,13 +12,17 @@ pub struct ManifestChanges {
     /// Names of enrolled members to add, in the order of their new IDs. For a genesis, an empty
     /// list means every enrolled member.
     pub add_members: Vec<String>,
+    /// Names of enrolled members to add as staged, after `add_members`.
+    pub stage_members: Vec<String>,
+    /// Names of staged members that start to count.
+    pub activate_members: Vec<String>,
     /// Names of members to remove.
     pub remove_members: Vec<String>,
     /// Names of organizations whose revised enrolment is taken from the exchange.
     pub update_enrolments: Vec<String>,
     /// Names of members that must contribute new mask seeds.
     pub rotate_seeds: Vec<String>,
-    /// Requires a new sealing key. Adding or removing a member implies it.
+    /// Requires a new sealing key. Adding, staging or removing a member implies it.
     pub rotate_sealing_key: bool,
     /// Lists the key shares of the refresh in the exchange.
     pub refresh_shares: bool,
@@ -115,7 +119,7 @@ pub(crate) fn find_aggregators(
 }
 
 impl ManifestChanges {
-    /// Edits `draft`, and clears each secret that members must contribute again.
+    /// Edits `draft`, except for its cohorts, and clears each secret that members must contribute again.
     pub(crate) fn apply_to(
         &self,
         draft: &mut Manifest,
@@ -127,10 +131,23 @@ impl ManifestChanges {
         for name in &self.remove_members {
             draft.members.remove(find_member_index(draft, name)?);
         }
-        for name in &self.add_members {
-            let enrolment = exchange.read_enrolment(name)?;
-            check_enrolment(&enrolment.statement, &draft.consortium, Role::Member)?;
-            draft.add_member(enrolment, Quotas::default());
+        for name in &self.activate_members {
+            let staged =
+                (draft.members.iter_mut()).find(|entry| entry.is_staged && entry.name == *name);
+            let entry = staged.ok_or_else(|| SetupError::NotListed {
+                name: name.clone(),
+                list: "the staged members",
+            })?;
+            entry.is_staged = false;
+        }
+        for (names, is_staged) in [(&self.add_members, false), (&self.stage_members, true)] {
+            for name in names {
+                let enrolment = exchange.read_enrolment(name)?;
+                check_enrolment(&enrolment.statement, &draft.consortium, Role::Member)?;
+                draft.add_member(enrolment, Quotas::default());
+                let entry = draft.members.last_mut().expect("a member was just added");
+                entry.is_staged = is_staged;
+            }
         }
         for name in &self.update_enrolments {
             update_enrolment(draft, exchange, name)?;
@@ -141,6 +158,7 @@ impl ManifestChanges {
         }
         if self.rotate_sealing_key
             || !self.add_members.is_empty()
+            || !self.stage_members.is_empty()
             || !self.remove_members.is_empty()
         {
             draft.sealing_key = None;
@@ -158,7 +176,6 @@ impl ManifestChanges {
         assign_if_some(&mut draft.retention_s, self.retention_s);
         draft.authenticates_sums |= self.authenticate_sums;
         draft.routing.extend(self.add_routing);
-        draft.reassign_cohorts();
         self.quotas.apply_to(draft)
     }
 
@@ -203,6 +220,7 @@ fn update_enrolment(
     let entry = &mut draft.members[index];
     *entry = MemberEntry {
         seeds: entry.seeds.take(),
+        is_staged: entry.is_staged,
         ..MemberEntry::new(entry.id, enrolment, entry.quotas)
     };
     Ok(())

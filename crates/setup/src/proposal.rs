@@ -105,7 +105,9 @@ impl Proposal {
                 if draft.cohort_size > previous.manifest().cohort_size {
                     let chain = exchange.open_manifests()?.load_chain()?;
                     let earlier: Vec<_> = chain.iter().map(SignedManifest::manifest).collect();
-                    draft.cohorts = draft.derive_cohorts(&earlier);
+                    draft.set_grouping(draft.derive_grouping(&earlier));
+                } else {
+                    draft.set_grouping(draft.derive_grouping(&[previous.manifest()]));
                 }
                 draft.check_succession(previous.manifest())?;
                 draft
@@ -331,6 +333,7 @@ fn draft_genesis(exchange: &Exchange, changes: &ManifestChanges) -> Result<Manif
         changes.add_members = enrolments
             .into_iter()
             .map(|signed| signed.statement.name)
+            .filter(|name| !changes.stage_members.contains(name))
             .collect();
     }
     let terms =
@@ -338,5 +341,6 @@ fn draft_genesis(exchange: &Exchange, changes: &ManifestChanges) -> Result<Manif
     let mut draft =
         Manifest::draft_genesis(&roster.consortium, roster.aggregators, public_keys, terms);
     changes.apply_to(&mut draft, exchange)?;
+    draft.reassign_cohorts();
     Ok(draft)
 }

@@ -3,8 +3,7 @@
 use std::fmt::{self, Display};
 
 use nilhaven_manifest::{
-    Declaration, Enrolment, Manifest, MemberId, Quotas, Role, RoutingEntry,
-    cohorts::count_tolerated_absences, list_weakenings,
+    Declaration, Enrolment, Manifest, MemberId, Quotas, Role, RoutingEntry, list_weakenings,
 };
 
 use crate::SetupError;
@@ -35,11 +34,12 @@ pub fn check_routing_notice(
 /// Lists valid settings that weaken privacy or availability.
 pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
     let eligible_holder_count = (manifest.members.iter())
-        .filter(|entry| !entry.declaration.runs_aggregator)
+        .filter(|entry| entry.may_be_holder())
         .count();
+    let member_count = manifest.list_counted_ids().count();
     let conditions = [
         (
-            eligible_holder_count < manifest.members.len().min(FULL_COVERAGE_MEMBER_COUNT),
+            eligible_holder_count < member_count.min(FULL_COVERAGE_MEMBER_COUNT),
             "too few members can be holders, so verdicts can omit an absent member; each member \
              without an aggregator should run `nilhaven org declare --runs-aggregator false`",
         ),
@@ -48,11 +48,11 @@ pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
             "with cohort_size 1, a querier can compute a member's score from two answers",
         ),
         (
-            manifest.members.len() < 3,
+            member_count < 3,
             "with fewer than 3 members, a sum reveals the other member's score",
         ),
         (
-            count_tolerated_absences(&manifest.cohorts, manifest.min_responders) == Some(0),
+            manifest.count_tolerated_absences() == 0,
             "one absent member can be enough to refuse queries; consider a lower min_responders",
         ),
     ];
@@ -69,11 +69,11 @@ pub fn list_exposure_warnings(manifest: &Manifest, previous: &Manifest) -> Vec<S
     let exposure = manifest.find_exposure(previous);
     let mut warnings = Vec::new();
     if let Some(name) = exposure.by_complete_verdicts.and_then(get_name) {
-        let is_removal = (previous.members.iter()).any(|old| manifest.get_member(old.id).is_none());
+        let is_removal = (previous.list_counted_ids()).any(|id| manifest.get_member(id).is_none());
         let advice = if is_removal {
-            "only a second removal in this version avoids that, since newcomers have no reports"
+            "only a second removal in this version avoids that, since newcomers may have no reports"
         } else {
-            "to avoid that, add at least two members, which import at the same time"
+            "to avoid that, use --stage, and later --activate for at least three members"
         };
         warnings.push(format!(
             "this version exposes the levels of {name} to every querier: verdicts from before and \
@@ -188,6 +188,11 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
     if list_common(manifest, previous) != list_common(previous, manifest) {
         changes.push("cohorts reordered".to_owned());
     }
+    if !(manifest.cohort_successors.is_empty() && previous.cohort_successors.is_empty()) {
+        let old_successors = list_successors(previous);
+        let new_successors = list_successors(manifest).into_iter();
+        changes.extend(new_successors.filter(|line| !old_successors.contains(line)));
+    }
     let new_routing = manifest.routing.iter().skip(previous.routing.len());
     changes.extend(new_routing.map(|entry| format!("route to {}", format_routing(entry))));
     changes
@@ -203,12 +208,16 @@ fn list_member_changes(manifest: &Manifest, previous: &Manifest, changes: &mut V
         let (name, quotas) = (&new.name, format_quotas(new.quotas));
         let Some(old) = previous.get_member(new.id) else {
             changes.push(format!(
-                "add member {name}: fingerprint {}, quotas {quotas}, {}",
+                "{} member {name}: fingerprint {}, quotas {quotas}, {}",
+                if new.is_staged { "stage" } else { "add" },
                 new.keys.format_fingerprint(),
                 format_declaration(&new.declaration)
             ));
             continue;
         };
+        if old.is_staged && !new.is_staged {
+            changes.push(format!("activate member {name}"));
+        }
         if new.quotas != old.quotas {
             changes.push(format!(
                 "quotas of {name}: {} -> {quotas}",
@@ -287,6 +296,19 @@ fn format_cohort(manifest: &Manifest, cohort: &[MemberId]) -> String {
         .join("+")
 }
 
+/// Returns one line for each cohort that has a successor.
+fn list_successors(manifest: &Manifest) -> Vec<String> {
+    let grouping = manifest.get_grouping();
+    let format_line = |index| {
+        let [pair, successor] = [index, grouping.get_successor(index)?]
+            .map(|index| format_cohort(manifest, &manifest.cohorts[index]));
+        Some(format!("successor of {pair}: {successor}"))
+    };
+    (0..manifest.cohorts.len())
+        .filter_map(format_line)
+        .collect()
+}
+
 fn format_routing(entry: &RoutingEntry) -> String {
     let start = i64::try_from(entry.from_ms)
         .ok()
@@ -301,9 +323,8 @@ pub struct Summary<'a>(pub &'a Manifest);
 impl Display for Summary<'_> {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let manifest = self.0;
-        let (member_count, policy) = (manifest.members.len(), manifest.policy);
-        let absences =
-            count_tolerated_absences(&manifest.cohorts, manifest.min_responders).unwrap_or(0);
+        let (member_count, policy) = (manifest.list_counted_ids().count(), manifest.policy);
+        let absences = manifest.count_tolerated_absences();
         writeln!(output, "consortium: {}", manifest.consortium)?;
         writeln!(output, "version: {}", manifest.version)?;
         writeln!(output, "roster: {}", manifest.roster)?;
@@ -336,6 +357,14 @@ impl Display for Summary<'_> {
             .map(|cohort| format_cohort(manifest, cohort))
             .collect();
         writeln!(output, "cohorts: {}", cohorts.join(" "))?;
+        if !manifest.cohort_successors.is_empty() {
+            writeln!(output, "{}", list_successors(manifest).join("\n"))?;
+        }
+        let staged = manifest.members.iter().filter(|entry| entry.is_staged);
+        let staged_names = Vec::from_iter(staged.map(|entry| entry.name.as_str()));
+        if !staged_names.is_empty() {
+            writeln!(output, "staged: {}", staged_names.join(" "))?;
+        }
         writeln!(output, "aggregators (index, name, fingerprint, addresses):")?;
         for (index, entry) in manifest.aggregators.iter().enumerate() {
             let (fingerprint, addresses) =

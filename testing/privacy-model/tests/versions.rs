@@ -190,7 +190,7 @@ fn the_review_of_a_revert_names_the_mate_of_a_member_that_has_left_alone() {
     let earlier: [&Manifest; 2] = [&old.manifest, &lowered.manifest];
     let mut reverted = lowered.manifest.draft_successor();
     reverted.cohort_size = 2;
-    reverted.cohorts = reverted.derive_cohorts(&earlier);
+    reverted.set_grouping(reverted.derive_grouping(&earlier));
     let mut named = (reverted.list_compared_versions(&earlier).into_iter())
         .flat_map(|compared| reverted.find_exposure(compared).by_incomplete_verdicts);
     assert!(named.any(|member| member == MemberId(5)));

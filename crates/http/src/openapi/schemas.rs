@@ -166,7 +166,7 @@ fn build_query_schemas() -> Value {
         "responders": describe_count("Members that answered live; at least `min_responders`."),
         "min_responders": min_responders,
         "members_counted": describe_count("Members whose reports are in the sums, live or covered."),
-        "member_count": describe_count("Members in the manifest."),
+        "member_count": describe_count("Members in the manifest that are not staged."),
         "complete": describe_type("boolean", "Whether `members_counted` equals `member_count`."),
         "may_include_expired": describe_type(
             "boolean",
@@ -329,7 +329,8 @@ fn build_status_schemas() -> Value {
         "not_ready_reasons": {"type": "array", "items": {"type": "string"}},
         "manifest_version": describe_count("Version of the newest installed manifest."),
         "manifest_hash": describe_type("string", "Its hash, in hexadecimal."),
-        "member_count": describe_count("Members in that manifest."),
+        "member_count": describe_count("Members in that manifest that are not staged."),
+        "staged": describe_type("boolean", "Present while the member is staged, so that its reports count in no verdict."),
         "min_responders": describe_count("The threshold k in that manifest."),
         "uptime_s": describe_count("Time since the server started."),
         "cpu_us": describe_count("User and system CPU time of the process."),
@@ -349,6 +350,7 @@ fn build_status_schemas() -> Value {
         "decline_cause": describe_type("string", "Why the node did not score its latest batch."),
         "faults": describe_array("Fault"),
         "members": describe_array("MemberHealth"),
+        "staged_members": describe_array("StagedMember"),
     });
     let link = json!({
         "name": describe_type("string", "The aggregator organization."),
@@ -403,6 +405,14 @@ fn build_status_schemas() -> Value {
         "absent_for_ms": allow_null(describe_count("Duration of the ongoing absence.")),
         "query_count": describe_count("The member's queries that this node has counted."),
     });
+    let staged_member = json!({
+        "id": member["id"],
+        "name": member["name"],
+        "connected_nodes": member["connected_nodes"],
+        "ready": describe_type("boolean", "Whether the member would answer."),
+        "covered": member["covered"],
+        "query_count": member["query_count"],
+    });
     let sample = json!({
         "verdicts": describe_count("Number of verdicts."),
         "refusals": {"type": "object", "additionalProperties": describe_count("Per cause.")},
@@ -415,10 +425,11 @@ fn build_status_schemas() -> Value {
         "total": reference_schema("TrafficSample"),
     });
     json!({
-        "Status": describe_object(status, &["store", "coverage", "import_per_s", "remaining_import_identifiers", "token_proof_key", "required_approval", "decline_cause", "members"]),
+        "Status": describe_object(status, &["staged", "staged_members", "store", "coverage", "import_per_s", "remaining_import_identifiers", "token_proof_key", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
         "StoreState": describe_object(store, &["scoring_error", "clock_error", "history", "kept_quarantines"]),
         "Coverage": describe_object(coverage, &[]),
+        "StagedMember": describe_object(staged_member, &[]),
         "MemberHealth": describe_object(member, &[]),
         "TrafficSample": describe_object(sample, &[]),
         "TrafficWindow": describe_object(window, &[]),

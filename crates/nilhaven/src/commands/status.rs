@@ -251,6 +251,17 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         let (name, node_count) = (&member.name, member.connected_nodes);
         format!("member {name} has been absent for {absent_s} s ({node_count} nodes connected)")
     });
+    let staging_notice = (status.node.staged).then(|| {
+        "the member is staged: its reports count in no verdict, not even its own, until a manifest version activates it".to_owned()
+    });
+    let staged_members = status.node.staged_members.iter().map(|member| {
+        let state = match (member.ready, member.covered) {
+            (true, true) => "can be activated",
+            (true, false) => "is not covered yet",
+            (false, _) => "has no ready node",
+        };
+        format!("member {} is staged, and {state}", member.name)
+    });
     status
         .node
         .not_ready_reasons
@@ -266,6 +277,8 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .chain(link_faults)
         .chain(member_faults)
         .chain(query_faults)
+        .chain(staging_notice)
+        .chain(staged_members)
 }
 
 fn align_columns(rows: &[Vec<String>]) -> Vec<String> {

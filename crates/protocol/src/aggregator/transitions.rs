@@ -75,7 +75,8 @@ impl MemberRecord {
         let listed = (0..chain.len()).filter(|&index| chain[index].get_member(member).is_some());
         if self.ready_versions.is_empty()
             && self.cohort_size.is_none()
-            && let Some(join_index @ 1..) = listed.clone().next()
+            && let Some(join_index @ 1..) =
+                chain.iter().position(|version| version.is_counted(member))
         {
             return Restrictions {
                 former_versions: BTreeSet::from([chain[join_index - 1].version]),
@@ -249,8 +250,8 @@ impl Transitions {
         };
         version < removal.consortium.manifest.version
             || (!removal.is_older_than(ACTIVATION_DELAY, now)
-                && (newest.members.iter())
-                    .any(|entry| holds_version(entry.id, 0) && !holds_version(entry.id, version)))
+                && (newest.list_counted_ids())
+                    .any(|member| holds_version(member, 0) && !holds_version(member, version)))
     }
 }
 
@@ -278,7 +279,7 @@ mod tests {
             let mut draft = previous.draft_successor();
             change(&mut draft);
             if draft.cohort_size != previous.cohort_size {
-                draft.cohorts = draft.derive_cohorts(chain);
+                draft.set_grouping(draft.derive_grouping(chain));
             }
             visit_chains(&[chain, &[&draft]].concat(), depth - 1, check);
         }

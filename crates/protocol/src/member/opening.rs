@@ -181,7 +181,7 @@ impl Opening {
                 identifiers,
                 counts,
                 may_include_expired: shares.has_flags && counts.counted > counts.live,
-                member_count: manifest.members.len() as u16,
+                member_count: version.consortium.counted_member_count as u16,
                 min_responders,
             }),
         )

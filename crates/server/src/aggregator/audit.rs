@@ -135,7 +135,7 @@ impl AuditLog {
         self.add_record(Event::Manifest {
             version: manifest.version,
             hash: hex::encode(hash),
-            member_count: manifest.members.len(),
+            member_count: manifest.list_counted_ids().count(),
             members_added: list_missing(Some(manifest), previous),
             members_removed: list_missing(previous, Some(manifest)),
             min_responders: manifest.min_responders,

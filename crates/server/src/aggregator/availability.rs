@@ -170,10 +170,11 @@ impl Availability {
         });
         let required_holders = self.list_required_holders();
         let assess_member = |index| {
-            // Every query then keeps its set, in which at most one more member is covered instead of live.
-            if has_spare_responder
-                && !required_holders.contains(index)
-                && self.is_covered_in_all_queries(index)
+            // Unless the member is staged, every query then keeps its set, in which at most one more member is covered instead of live.
+            if !consortium.is_counted(index)
+                || (has_spare_responder
+                    && !required_holders.contains(index)
+                    && self.is_covered_in_all_queries(index))
             {
                 Maintenance::Safe
             } else {

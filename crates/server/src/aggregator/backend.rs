@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
     AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus,
-    QueryForecast, TimeRange,
+    QueryForecast, StagedMember, TimeRange,
 };
 use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_decisions::format::StoredProposal;
@@ -179,12 +179,15 @@ impl Node {
             .into_iter()
             .map(|count| match count.map(usize::from) {
                 None => QueryForecast::Refused,
-                Some(count) if count < consortium.cohort_indices.len() => QueryForecast::Incomplete,
+                Some(count) if count < consortium.counted_member_count => QueryForecast::Incomplete,
                 Some(_) => QueryForecast::Complete,
             });
         members
             .zip(forecasts)
-            .map(|((member, &cohort_index), forecast)| {
+            .filter_map(|((member, &cohort_index), forecast)| {
+                Some((member, cohort_index?, forecast))
+            })
+            .map(|(member, cohort_index, forecast)| {
                 let state = self.driver.lock_node();
                 let coordinator = state.get_coordinator();
                 let health = coordinator.get_member_health(member.id, read_monotonic());
@@ -199,6 +202,26 @@ impl Node {
                     absent_for_ms: health.outage.map(|outage| outage / MILLISECOND),
                     query_count: coordinator
                         .quotas
+                        .get_granted_count(member.id, Resource::Queries),
+                }
+            })
+            .collect()
+    }
+
+    fn list_staged_members(&self, consortium: &Consortium) -> Vec<StagedMember> {
+        let staged = (consortium.manifest.members.iter()).filter(|member| member.is_staged);
+        staged
+            .map(|member| {
+                let state = self.driver.lock_node();
+                let coordinator = state.get_coordinator();
+                let health = coordinator.get_member_health(member.id, read_monotonic());
+                StagedMember {
+                    id: member.id.0,
+                    name: member.name.clone(),
+                    connected_nodes: health.linked_node_count as u8,
+                    ready: health.is_answering(),
+                    covered: self.standby.is_covered(member.id),
+                    query_count: (coordinator.quotas)
                         .get_granted_count(member.id, Resource::Queries),
                 }
             })
@@ -225,6 +248,7 @@ impl NodeBackend for Node {
             },
             aggregators: self.list_peer_links(consortium),
             members: self.list_member_health(consortium),
+            staged_members: self.list_staged_members(consortium),
             faults,
             ..self
                 .manifests

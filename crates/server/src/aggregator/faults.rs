@@ -54,7 +54,7 @@ impl Node {
         let coordinator = state.get_coordinator();
         let is_coordinating = coordinator.is_coordinating(now);
         let members = Vec::from_iter(
-            (manifest.members.iter())
+            (manifest.members.iter().filter(|member| !member.is_staged))
                 .map(|member| (member, coordinator.get_member_health(member.id, now))),
         );
         let peers = Vec::from_iter((0..).zip(&manifest.aggregators).filter_map(

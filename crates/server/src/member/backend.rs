@@ -162,6 +162,7 @@ impl NodeBackend for Node {
             remaining_import_identifiers,
             token_proof_key: Some(self.token_proof_key.format_id()),
             import_per_s: entry.map(|entry| entry.quotas.import_per_s),
+            staged: entry.is_some_and(|entry| entry.is_staged),
             name: self.name.clone(),
             aggregators,
             decline_cause: self.declines.lock().get_recent_cause(read_monotonic()),

@@ -393,7 +393,7 @@ impl Checker {
                     may_include_expired: counts.counted > counts.live
                         && (value.basis.scoring.as_ref())
                             .is_some_and(|scoring| scoring.format == SumFormat::WithFlags),
-                    member_count: manifest.members.len() as u16,
+                    member_count: manifest.list_counted_ids().count() as u16,
                     min_responders,
                 },
             }

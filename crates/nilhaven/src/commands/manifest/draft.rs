@@ -13,9 +13,15 @@ pub struct DraftOptions {
     /// Discard an existing draft of this version, with its contributions and signatures
     #[arg(long)]
     replace: bool,
-    /// Add enrolled members [default for version 1: all, in order of name]
+    /// Add enrolled members that count at once [default for version 1: all, in order of name]
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     add: Vec<String>,
+    /// Add enrolled members that query and import, and count in no verdict until --activate
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    stage: Vec<String>,
+    /// Let at least three staged members count, in new cohorts
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    activate: Vec<String>,
     /// Remove members
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     remove: Vec<String>,
@@ -25,7 +31,7 @@ pub struct DraftOptions {
     /// Require new mask seeds from these members
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     rotate_seeds: Vec<String>,
-    /// Require a new sealing key; --add and --remove imply it
+    /// Require a new sealing key; --add, --stage and --remove imply it
     #[arg(long)]
     rotate_sealing_key: bool,
     /// Switch to the key shares of the finished `nilhaven refresh`
@@ -88,6 +94,8 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
     };
     let changes = ManifestChanges {
         add_members: options.add,
+        stage_members: options.stage,
+        activate_members: options.activate,
         remove_members: options.remove,
         update_enrolments: options.update,
         rotate_seeds: options.rotate_seeds,

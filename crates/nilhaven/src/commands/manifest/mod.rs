@@ -114,8 +114,8 @@ fn print_review(manifest: &Manifest, earlier: &[SignedManifest]) {
             for change in review::list_changes(manifest, previous) {
                 println!("  {change}");
             }
-            let absences = count_tolerated_absences(&manifest.cohorts, manifest.min_responders);
-            println!("tolerated absences: any {} members", absences.unwrap_or(0));
+            let absence_count = manifest.count_tolerated_absences();
+            println!("tolerated absences: any {absence_count} members");
             print_approvers(manifest, earlier);
             let chain = Vec::from_iter(earlier.iter().map(SignedManifest::manifest));
             let warnings = (manifest.list_compared_versions(&chain).into_iter())

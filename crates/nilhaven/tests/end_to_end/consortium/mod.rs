@@ -12,6 +12,7 @@ mod publishing;
 mod roster;
 mod rotation;
 mod setup;
+mod staging;
 mod unreadable_secrets;
 
 use std::fs::File;

@@ -27,7 +27,7 @@ impl Coordinator {
         let (manifest, batch_id) = (&self.versions.get_newest().manifest, self.next_batch_id);
         (self.probed_at, self.next_batch_id) = (time, batch_id + 1);
         let mut receivers = Vec::new();
-        for member in manifest.members.iter().map(|member| member.id) {
+        for member in manifest.list_counted_ids() {
             for node in list_nodes(self.responders.get_linked(member, time)) {
                 let responders = &mut self.responders;
                 if (responders.select_node(member, 1 << node, manifest.version, time)).is_some() {

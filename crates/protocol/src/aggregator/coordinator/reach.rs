@@ -9,7 +9,7 @@ impl Coordinator {
         let mut reach = Reach::default();
         let manifest = &self.versions.get_newest().manifest;
         let (mut near_count, mut connected_count) = (0, 0);
-        for member in &manifest.members {
+        for member in manifest.members.iter().filter(|member| !member.is_staged) {
             let is_near = self.responders.is_within_reach(member.id, now);
             near_count += u16::from(is_near);
             connected_count += u16::from(self.responders.get_linked(member.id, now) != 0);

@@ -12,7 +12,6 @@ use nilhaven_api::DisputeState;
 use nilhaven_disputes::{
     Cursor, MAX_LIST_LENGTH, Notice, NoticeId, OfferResult, Reply, Request, Vote, open_count,
 };
-use nilhaven_manifest::{Manifest, MemberId};
 use nilhaven_store::{OwnDispute, Receipt, Role, StoreError};
 
 use crate::member::node::Node;
@@ -29,10 +28,6 @@ struct Exchange {
     cursors: BTreeMap<u8, Cursor>,
     /// The votes that each relay has asked for.
     votes: BTreeMap<u8, Vec<(NoticeId, Vote)>>,
-}
-
-fn list_members(manifest: &Manifest) -> impl Iterator<Item = MemberId> {
-    manifest.members.iter().map(|member| member.id)
 }
 
 impl Node {
@@ -175,7 +170,8 @@ impl Node {
                     received_at_ms: unix_ms,
                     is_flagged: false,
                     // Two counts over different members would differ by their flags.
-                    may_vote: list_members(&version.consortium.manifest).eq(list_members(newest)),
+                    may_vote: (version.consortium.manifest.list_counted_ids())
+                        .eq(newest.list_counted_ids()),
                     ballot: None,
                 };
                 receipts.insert(notice.compute_id(), (receipt, token));

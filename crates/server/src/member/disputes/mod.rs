@@ -45,12 +45,12 @@ impl Node {
 
     fn get_dispute_state(&self, dispute: &OwnDispute) -> DisputeState {
         let (notice, versions) = (&dispute.offer.notice, self.manifests.get_versions());
-        let voters = (versions.get(notice.manifest_version).into_iter())
-            .flat_map(|version| &version.consortium.manifest.members);
+        let mut voters = (versions.get(notice.manifest_version).into_iter())
+            .flat_map(|version| version.consortium.manifest.list_counted_ids());
         let is_removed = |id| versions.get_newest().get_member_index(id).is_none();
         if dispute.count.is_some() {
             DisputeState::Closed
-        } else if voters.map(|voter| voter.id).any(is_removed) {
+        } else if voters.any(is_removed) {
             DisputeState::Cancelled
         } else if (self.store.get_unix_ms()).is_ok_and(|now| now >= notice.get_expiry_ms()) {
             DisputeState::Expired
