@@ -23,6 +23,7 @@ mod report;
 mod report_state;
 mod rescoring;
 mod revision;
+mod service_report;
 mod staging;
 mod status;
 mod time_range;
@@ -72,6 +73,7 @@ pub use rescoring::{
     RescoringReceipt, RescoringRequest, ServiceLevel, ServiceLevelReceipt, ServiceLevelRestore,
 };
 pub use revision::{FIRST_REVISION, LevelBatchRequest, LevelChange, LevelRequest, validate_level};
+pub use service_report::{MemberService, Month, ServiceReport};
 pub use staging::{
     StagedBatchRequest, StagedBatchResponse, StagedCommitRequest, StagedCommitResponse,
     StagedPosition,

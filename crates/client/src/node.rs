@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use nilhaven_api::{
     ApprovalReceipt, Attestation, DecisionRecord, Injection, ManifestApproval, ManifestReceipt,
-    Problem, QueryRequest, QueryResponse, ReportReceipt, ReportRequest, Status, TrafficWindow,
+    Month, Problem, QueryRequest, QueryResponse, ReportReceipt, ReportRequest, ServiceReport,
+    Status, TrafficWindow,
 };
 use reqwest::{
     Method,
@@ -157,6 +158,16 @@ impl NodeClient {
             .into_iter()
             .collect::<Result<_, _>>()
             .map_err(|_| self.create_unexpected_response(200))
+    }
+
+    /// `GET /v1/service-report`, on an aggregator. The default is the current month.
+    pub async fn get_service_report(
+        &self,
+        month: Option<Month>,
+    ) -> Result<ServiceReport, ClientError> {
+        let mut request = Request::new(Method::GET, "v1/service-report");
+        (request.parameters).extend(month.map(|month| ("month", month.to_string())));
+        self.fetch_json(request).await
     }
 
     async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {

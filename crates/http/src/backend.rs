@@ -435,6 +435,12 @@ pub trait AggregatorBackend: NodeBackend {
         from_ms: u64,
         to_ms: u64,
     ) -> impl Stream<Item = Result<DecisionRecord, Unavailable>> + Send + 'static;
+
+    /// Returns the members' availability and latency in `month`, by default the current one.
+    fn read_service_report(
+        &self,
+        month: Option<nilhaven_api::Month>,
+    ) -> impl Future<Output = Result<nilhaven_api::ServiceReport, Unavailable>> + Send;
 }
 
 /// A query that passed validation.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use nilhaven_client::{Client, ClientConfig};
+use nilhaven_client::{Client, ClientConfig, NodeClient};
 #[cfg(feature = "testing")]
 use nilhaven_cluster::ClusterFile;
 
@@ -57,8 +57,16 @@ impl ConnectionArgs {
         self.add_certificates(config, ca_file.as_deref())
     }
 
-    /// Like [`Self::load_config`], but `--dir` without `--member` selects every node of the cluster.
-    pub fn load_node_configs(&self) -> anyhow::Result<Vec<ClientConfig>> {
+    /// Returns a client for each node. `--dir` without `--member` selects every node of the cluster.
+    pub fn create_node_clients(&self) -> anyhow::Result<Vec<NodeClient>> {
+        let mut nodes = Vec::new();
+        for config in self.load_node_configs()? {
+            nodes.extend_from_slice(Client::new(config)?.nodes());
+        }
+        Ok(nodes)
+    }
+
+    fn load_node_configs(&self) -> anyhow::Result<Vec<ClientConfig>> {
         #[cfg(feature = "testing")]
         if let (Some(directory), None) = (&self.dir, &self.member) {
             return self.load_cluster_configs(directory);

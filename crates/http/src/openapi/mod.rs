@@ -10,6 +10,7 @@ mod dispute_backup;
 mod disputes;
 mod paths;
 mod schemas;
+mod service_report;
 mod staging;
 
 use nilhaven_api::NodeRole;

@@ -297,7 +297,10 @@ fn build_aggregator_paths() -> Value {
         .with_field("parameters", parameters)
         .with_text("One `DecisionRecord` per line.", "application/x-ndjson")
         .with_problems(&[InvalidRequest]);
-    json!({"/v1/decisions": {"get": decisions.build()}})
+    json!({
+        "/v1/decisions": {"get": decisions.build()},
+        "/v1/service-report": {"get": super::service_report::build_operation()},
+    })
 }
 
 /// Returns the path item in which OPTIONS has the responses of the operation `get`.

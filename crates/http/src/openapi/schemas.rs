@@ -31,6 +31,7 @@ pub(super) fn build_schemas() -> Value {
         super::diagnosis::build_schemas(),
         super::diagnosis::build_flagged_schemas(),
         super::disputes::build_schemas(),
+        super::service_report::build_schemas(),
         super::staging::build_schemas(),
         build_status_schemas(),
         build_admin_schemas(),

@@ -1,4 +1,4 @@
-//! The routing table of an aggregator node, and `GET /v1/decisions`.
+//! The routing table of an aggregator node, and its own two routes.
 
 use std::sync::Arc;
 
@@ -7,13 +7,13 @@ use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Uri};
-use nilhaven_api::{NodeRole, ProblemCode, Scope};
+use nilhaven_api::{FieldError, NodeRole, ProblemCode, Scope};
 use tokio::sync::Semaphore;
 
 use super::authorization::Access;
 use super::node::NodeRoutes;
 use super::{Request, Router, parse_integer, parse_parameters, reject_method};
-use crate::response::{Rejection, Response, append_json};
+use crate::response::{Rejection, Response, append_json, create_json_response};
 use crate::{AggregatorBackend, ServerOptions};
 
 /// The largest timestamp that a UUIDv7 can hold.
@@ -37,6 +37,14 @@ impl<B: AggregatorBackend> AggregatorRouter<B> {
             backend,
             export_permits: Arc::new(Semaphore::new(MAX_EXPORTS)),
         }
+    }
+
+    async fn read_service_report(&self, uri: &Uri) -> Result<Response, Rejection> {
+        let [month] = parse_parameters(uri, ["month"])?;
+        let month = (month.map(|text| text.parse()).transpose())
+            .map_err(|cause: &str| FieldError::new("month", cause))?;
+        let report = self.backend.read_service_report(month).await?;
+        Ok(create_json_response(&report))
     }
 
     fn export_decisions(&self, uri: &Uri) -> Result<Response, Rejection> {
@@ -87,7 +95,12 @@ impl<B: AggregatorBackend> Router for AggregatorRouter<B> {
                 self.node.authorizer.authorize(&request, access).await?;
                 self.export_decisions(request.uri())
             }
-            (_, "/v1/decisions") => Ok(reject_method("GET, HEAD")),
+            (&Method::GET, "/v1/service-report") => {
+                let access = Access::WithoutStore(Scope::Admin);
+                self.node.authorizer.authorize(&request, access).await?;
+                self.read_service_report(request.uri()).await
+            }
+            (_, "/v1/decisions" | "/v1/service-report") => Ok(reject_method("GET, HEAD")),
             _ => self.node.route_request(request).await,
         }
     }

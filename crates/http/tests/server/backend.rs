@@ -269,4 +269,11 @@ impl AggregatorBackend for MockBackend {
         self.decision_ranges.lock().push((from_ms, to_ms));
         futures::stream::iter(self.decisions.lock().clone())
     }
+
+    async fn read_service_report(
+        &self,
+        _month: Option<nilhaven_api::Month>,
+    ) -> Result<nilhaven_api::ServiceReport, Unavailable> {
+        Err(Unavailable("the mock has no samples".into()))
+    }
 }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use futures::future::join_all;
-use nilhaven_client::Client;
 use nilhaven_client::api::Attestation;
 
 use crate::connection::{ConnectionArgs, block_on};
@@ -32,10 +31,7 @@ fn parse_incarnation(text: &str) -> Result<Attestation, &'static str> {
 
 /// Offers the attestation to every given node. Only the one with that incarnation accepts it.
 pub fn run_attest(args: AttestArgs) -> anyhow::Result<()> {
-    let mut nodes = Vec::new();
-    for config in args.connection.load_node_configs()? {
-        nodes.extend_from_slice(Client::new(config)?.nodes());
-    }
+    let nodes = args.connection.create_node_clients()?;
     let requests = nodes.into_iter().map(async |node| {
         let node = node.with_timeout(REQUEST_TIMEOUT);
         (node.attest_disk(args.incarnation).await, node)

@@ -29,6 +29,7 @@ mod report;
 mod report_amendment;
 mod rescore;
 mod screen;
+mod service_report;
 mod status;
 mod token;
 
@@ -49,6 +50,8 @@ pub enum Command {
     Aggregator(node::NodeArgs),
     /// Show the state of nodes; fail unless all are ready and report no fault.
     Status(status::StatusArgs),
+    /// Show each member's availability and latency in a month, as aggregators saw them.
+    ServiceReport(service_report::ServiceReportArgs),
     /// State that a rebooted node holds the disk with which it last voted, so that it recovers without a missing node.
     Attest(attest::AttestArgs),
     /// Run a workload against a cluster, and check every answer.
@@ -120,6 +123,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Member(args) => node::run_member(args),
         Command::Aggregator(args) => node::run_aggregator(args),
         Command::Attest(args) => attest::run_attest(args),
+        Command::ServiceReport(args) => service_report::run_service_report(args),
         Command::Status(args) => status::run_status(args),
         #[cfg(feature = "testing")]
         Command::Bench(args) => bench::run_bench(args),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use nilhaven_client::api::{Maintenance, NodeRole, QueryForecast, Status, TrafficSample};
-use nilhaven_client::{Client, ClientError, NodeClient};
+use nilhaven_client::{ClientError, NodeClient};
 use serde::Serialize;
 
 use crate::connection::{ConnectionArgs, block_on};
@@ -57,10 +57,7 @@ enum NodeResult {
 }
 
 pub fn run_status(args: StatusArgs) -> anyhow::Result<()> {
-    let mut nodes = Vec::new();
-    for config in args.connection.load_node_configs()? {
-        nodes.extend_from_slice(Client::new(config)?.nodes());
-    }
+    let nodes = args.connection.create_node_clients()?;
     let requests = nodes.into_iter().map(async |node| {
         let node = node.with_timeout(REQUEST_TIMEOUT);
         let result = fetch_status(&node)

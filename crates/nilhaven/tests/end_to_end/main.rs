@@ -31,6 +31,7 @@ mod relay_recovery;
 mod retokenization;
 mod scoring_service;
 mod screening;
+mod service_report;
 mod staged_import;
 mod stalled_output;
 mod status;

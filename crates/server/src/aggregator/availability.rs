@@ -184,6 +184,11 @@ impl Availability {
         (0..self.holders.len()).map(assess_member).collect()
     }
 
+    /// Returns whether live holders of both kinds can answer for the member.
+    pub fn is_covered(&self, owner_index: usize) -> bool {
+        self.find_cover(owner_index, &self.live).is_some()
+    }
+
     fn is_covered_in_all_queries(&self, owner_index: usize) -> bool {
         (self.find_cover(owner_index, &self.live))
             .is_some_and(|cover| cover.sole_holders.is_empty())

@@ -4,8 +4,8 @@ use crate::clock::{convert_to_ms, read_monotonic};
 use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
-    AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus,
-    QueryForecast, StagedMember, TimeRange,
+    AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, Month, NodeStatus,
+    QueryForecast, ServiceReport, StagedMember, TimeRange,
 };
 use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_decisions::format::StoredProposal;
@@ -21,6 +21,7 @@ use nilhaven_publishing::Readiness;
 use uuid::Uuid;
 
 use crate::aggregator::node::Node;
+use crate::aggregator::service_samples::read_current_month;
 use crate::attestation::describe_wait;
 
 /// The most records between the reading thread and the HTTP response.
@@ -297,6 +298,17 @@ impl NodeBackend for Node {
 }
 
 impl AggregatorBackend for Node {
+    async fn read_service_report(
+        &self,
+        month: Option<Month>,
+    ) -> Result<ServiceReport, Unavailable> {
+        let month = month.unwrap_or_else(read_current_month);
+        (self
+            .use_service_history(move |history| history.read_report(month))
+            .await)
+            .map_err(|error| Unavailable(error.to_string()))
+    }
+
     fn export_decisions(
         &self,
         from_ms: u64,

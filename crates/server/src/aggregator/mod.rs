@@ -9,6 +9,8 @@ mod decision_disk;
 mod faults;
 mod key_share;
 mod node;
+mod service_history;
+mod service_samples;
 
 use std::sync::Arc;
 
@@ -52,6 +54,7 @@ pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
         tokio::join!(
             AuditLog::new(&config.data_dir).run(&node, shutdown.clone()),
             node.save_approvals_until(&config.data_dir, shutdown.clone()),
+            node.sample_service_until(shutdown.clone()),
             node.save_budgets_until(&config.data_dir, shutdown),
         );
         server.shutdown().await;

@@ -21,6 +21,7 @@ use super::backend::{
 use super::budget_file::load_budgets;
 use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
 use super::key_share::load_key_share;
+use super::service_history::ServiceHistory;
 use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::clock::read_monotonic;
 use crate::driver::{Driver, Host};
@@ -54,6 +55,8 @@ pub struct Node {
     pub is_key_share_correct: AtomicBool,
     /// Notified when the coordinator has an approval that is not saved.
     pub approval_observed: Notify,
+    /// Its methods use the disk.
+    pub service_history: Arc<Mutex<ServiceHistory>>,
     metrics: AggregatorMetrics,
     next_mismatch_log_at: Mutex<Micros>,
 }
@@ -143,6 +146,7 @@ impl Node {
             has_finished_batch: AtomicBool::default(),
             is_key_share_correct: is_key_share_correct.into(),
             approval_observed: Notify::new(),
+            service_history: Arc::new(Mutex::new(ServiceHistory::new(&config.data_dir))),
             metrics: AggregatorMetrics::register(),
             next_mismatch_log_at: Mutex::default(),
         });
