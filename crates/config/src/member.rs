@@ -48,8 +48,8 @@ pub struct MemberConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby_memory_mib: Option<u32>,
     /// Whether the node serves background queries, such as those of `nilhaven screen`. They are off because their
-    /// tokens show other members who this member's customers are. See
-    /// `journal/design/background-queries.md`.
+    /// tokens show other members who this member's customers are. Turn them on to screen a file beside live traffic, if
+    /// the member accepts that (`journal/design/background-queries.md`).
     #[serde(default)]
     pub allow_background_queries: bool,
     /// Marks a node of a test cluster, which alone may have `[injection]`.
