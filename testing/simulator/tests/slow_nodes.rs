@@ -1,5 +1,6 @@
 //! Nodes and links that are slow but connected, for longer than every estimator's window.
 
+use itertools::Itertools as _;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use nilhaven_scoring::ScoringInjection;
@@ -43,6 +44,13 @@ fn create_load(round_trips_ms: [Micros; 2]) -> Load {
 
 fn is_complete(query: &QueryRecord) -> bool {
     (query.get_verdict()).is_some_and(|(_, counts)| counts.counted == MEMBER_COUNT)
+}
+
+fn get_member(query: &QueryRecord) -> MemberId {
+    match query.gateway {
+        NodeId::Member { member, .. } => member,
+        NodeId::Aggregator { .. } => unreachable!("a gateway is a member node"),
+    }
 }
 
 /// Runs each delay on each network, with the fault that `add_fault` makes of it.
@@ -221,6 +229,7 @@ fn check_near_aggregator_partition(
     load.measured.duration = 3 * DETECTION_TIME;
     load.failure = Failure::PartitionAggregators(1, member_count);
     load.fails_busiest = true;
+    let is_near = |query: &QueryRecord| query.attempts.first_coordinator == Some(0);
     for round_trip_ms in [40, 50, 60] {
         let round_trips = [10, round_trip_ms].map(|time| time * MILLISECOND);
         load.delays.round_trips = RoundTrips::OneNearAggregator(round_trips);
@@ -228,22 +237,30 @@ fn check_near_aggregator_partition(
         let queries = (result.queries.iter())
             .filter(|query| query.started_at >= result.failed_at + DETECTION_TIME);
         let query_count = queries.clone().count();
-        let near_count = (queries.clone())
-            .filter(|query| query.attempts.first_coordinator == Some(0))
-            .count();
-        // Seven hops of 60 ms mostly miss the deadline. Only then may a gateway try the near coordinator.
-        let far_lost_count = (queries.clone())
-            .filter(|query| query.attempts.first_coordinator != Some(0) && query.is_lost())
-            .count();
-        if round_trip_ms == 60 && 4 * far_lost_count > 3 * (query_count - near_count) {
-            let near_lost_count = queries.filter(|query| query.is_lost()).count() - far_lost_count;
+        let near_queries = queries.clone().filter(|query| is_near(query));
+        if round_trip_ms < 60 {
+            assert_eq!(near_queries.count(), 0, "round_trip_ms = {round_trip_ms}");
+        } else {
+            // Seven hops of 60 ms miss the deadline. A member may return to the near coordinator only once
+            // its own queries have shown that at each of the others.
+            for query in near_queries.clone() {
+                let losses = result.list_losses().filter(|loss| {
+                    loss.started_at < query.started_at && get_member(loss) == get_member(query)
+                });
+                let coordinators = losses.filter_map(|loss| loss.attempts.first_coordinator);
+                let counts = coordinators.filter(|&aggregator| aggregator != 0).counts();
+                assert!(
+                    counts.len() == 4 && counts.values().all(|&count| count >= 3),
+                    "{} uses the near coordinator after only these losses at the others: {counts:?}",
+                    query.gateway
+                );
+            }
+            let near_lost_count = near_queries.filter(|query| query.is_lost()).count();
             assert!(
                 20 * near_lost_count < query_count,
                 "{near_lost_count} of {query_count} queries are lost at the near coordinator"
             );
-            continue;
         }
-        assert_eq!(near_count, 0, "round_trip_ms = {round_trip_ms}");
         // On longer round trips, seven hops leave too little of the deadline to count every member.
         if round_trip_ms > 40 {
             continue;
