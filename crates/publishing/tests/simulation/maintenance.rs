@@ -209,3 +209,43 @@ fn holder_that_declined_its_former_table_accepts_keys() {
     limit_memory(&mut cluster, 10 * SECOND);
     assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(4));
 }
+
+/// Stops a key holder and starts it again. Returns a check that every plan has all of the holders' nodes again.
+fn restart_key_holder_until_ready(cluster: &mut Cluster) -> impl Fn(&Cluster) -> bool + use<> {
+    let count_nodes = |cluster: &Cluster| {
+        let aggregators = list_aggregators().into_iter();
+        Vec::from_iter(aggregators.map(|node| cluster.count_planned_nodes(node)))
+    };
+    cluster.run_for(2 * MINIMUM_LEASE);
+    let expected_counts = count_nodes(cluster);
+    let mut nodes = cluster.list_holder_nodes(HolderKind::Key);
+    nodes.truncate(NODE_COUNT.into());
+    cluster.kill_nodes(&nodes);
+    cluster.run_for(2 * MINIMUM_LEASE);
+    assert_ne!(count_nodes(cluster), expected_counts);
+    cluster.restart_from_disks(&nodes);
+    cluster.run_until(10 * SECOND, |cluster| {
+        (nodes.iter()).all(|&node| cluster.get_member(node).has_caught_up())
+    });
+    move |cluster| count_nodes(cluster) == expected_counts
+}
+
+#[test]
+fn restarted_holder_is_in_every_plan_within_two_seconds_of_being_ready() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(seed);
+        let is_planned = restart_key_holder_until_ready(&mut cluster);
+        cluster.run_until(2 * SECOND, is_planned);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a ready holder is missing from a plan")]
+fn known_issue_restarted_holder_is_ready_before_coordinators_ask_it() {
+    let mut cluster = Cluster::start(0);
+    let is_planned = restart_key_holder_until_ready(&mut cluster);
+    assert!(
+        is_planned(&cluster),
+        "a ready holder is missing from a plan"
+    );
+}
