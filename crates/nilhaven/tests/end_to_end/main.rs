@@ -32,6 +32,7 @@ mod retokenization;
 mod scoring_service;
 mod screening;
 mod service_report;
+mod sites;
 mod staged_import;
 mod stalled_output;
 mod status;

@@ -165,6 +165,11 @@ impl TestCluster {
         for name in names {
             self.processes.start_node(name).unwrap();
         }
+        self.wait_for_nodes(names);
+    }
+
+    /// Waits until the nodes are ready.
+    pub fn wait_for_nodes(&self, names: &[&str]) {
         for name in names {
             let result = self.processes.wait_until_node_ready(name, TIMEOUT);
             result.unwrap_or_else(|error| panic!("{error}"));
