@@ -417,7 +417,7 @@ pub enum ReportState {
     Live,
     /// It was retracted.
     Retracted,
-    /// Its `expires_at` has passed.
+    /// Its `expires_at` has passed, or it is older than the manifest's `max_report_age_days`.
     Expired,
 }
 

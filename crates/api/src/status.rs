@@ -85,6 +85,12 @@ pub struct NodeStatus {
     pub member_count: u16,
     /// The threshold k of that manifest.
     pub min_responders: u16,
+    /// For how many days after that of its confirmation a report counts, if that manifest limits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_report_age_days: Option<u32>,
+    /// The `[scorer]` that the manifest recommends, as an inline TOML table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recommended_scorer: Option<String>,
     /// Bytes sent to other organizations since the process started.
     pub external_bytes_sent: u64,
     /// Links to aggregator nodes; on an aggregator, to the rest of its committee.
@@ -161,6 +167,12 @@ pub struct StoreState {
     /// Whether the member's replicated scorer differs from this node's `[scorer]` table.
     #[serde(default)]
     pub scorer_overridden: bool,
+    /// Whether the member's replicated scorer is not the manifest's `recommended_scorer`.
+    #[serde(default)]
+    pub scorer_differs_from_recommended: bool,
+    /// Whether some reports still expire by the `max_report_age_days` of an earlier manifest.
+    #[serde(default)]
+    pub report_age_pending: bool,
     /// Identifiers that the scoring service has not scored since their reports last changed.
     #[serde(default)]
     pub unscored_count: u64,

@@ -57,6 +57,8 @@ function listFacts(status) {
   const { store } = status;
   const storeFacts = store && [
     ["Report store", `${store.role}, ${store.ready ? "up to date" : "not up to date"}`],
+    ...(status.max_report_age_days ? [["Reports count for", `${status.max_report_age_days} days`]] : []),
+    ...(status.recommended_scorer ? [["Recommended scorer", store.scorer_differs_from_recommended ? "not in use" : "in use"]] : []),
     ["Replicas connected", `${store.connected_nodes} of ${store.node_count}`],
     ["Flagged identifiers", formatNumber(store.identifier_count)],
     ...(store.unscored_count ? [["Waiting for the scoring service", formatNumber(store.unscored_count)]] : []),

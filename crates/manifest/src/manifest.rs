@@ -32,6 +32,12 @@ pub struct Manifest {
     pub cohort_successors: BTreeMap<usize, usize>,
     /// Maps sums to verdicts.
     pub policy: Policy,
+    /// The number of UTC days after that of its confirmation on which a report counts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_report_age_days: Option<u32>,
+    /// The `[scorer]` that members should configure, as an inline TOML table. Nothing enforces it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recommended_scorer: Option<String>,
     /// How long a query ID can be retried, in seconds.
     pub retention_s: u32,
     /// The version of identifier normalization that stored tokens were computed with.
@@ -244,13 +250,18 @@ impl Manifest {
 
     /// Returns the lowest format version that can express the manifest. Format 2 adds
     /// [`Self::roster`] and [`MemberEntry::declaration`], format 3 [`Self::authenticates_sums`],
-    /// and format 4 [`MemberEntry::is_staged`] and [`Self::cohort_successors`].
+    /// and format 4 [`MemberEntry::is_staged`], [`Self::cohort_successors`],
+    /// [`Self::max_report_age_days`] and [`Self::recommended_scorer`].
     pub fn get_format(&self) -> u32 {
         let has_declaration = self
             .members
             .iter()
             .any(|entry| !entry.declaration.is_empty());
-        if self.members.iter().any(|entry| entry.is_staged) || !self.cohort_successors.is_empty() {
+        if self.members.iter().any(|entry| entry.is_staged)
+            || !self.cohort_successors.is_empty()
+            || self.max_report_age_days.is_some()
+            || self.recommended_scorer.is_some()
+        {
             4
         } else if self.authenticates_sums {
             3
@@ -296,6 +307,8 @@ impl Manifest {
             cohorts: Vec::new(),
             cohort_successors: BTreeMap::new(),
             policy: terms.policy,
+            max_report_age_days: None,
+            recommended_scorer: None,
             retention_s: terms.retention_s,
             normalization_version: nilhaven_identifier::NORMALIZATION_VERSION,
             routing: Vec::new(),

@@ -15,6 +15,8 @@ const MAX_NAME_BYTES: usize = 63;
 const MAX_COMMITTEES: usize = 64;
 /// The tables of this capacity take 24 GB at each table holder.
 const MAX_DECLARED_CAPACITY: u64 = 1 << 32;
+const MAX_REPORT_AGE_DAYS: u32 = 36_500;
+const MAX_SCORER_BYTES: usize = 1024;
 const MAX_RETENTION_S: u32 = 7 * 86_400;
 
 /// Returns [`ManifestError::InvalidField`] with the formatted reason unless the condition holds.
@@ -158,6 +160,21 @@ impl Manifest {
             "retention_s",
             "{} is not between 1 and {MAX_RETENTION_S}",
             self.retention_s
+        );
+        if let Some(days) = self.max_report_age_days {
+            require!(
+                (1..=MAX_REPORT_AGE_DAYS).contains(&days),
+                "max_report_age_days",
+                "{days} is not between 1 and {MAX_REPORT_AGE_DAYS}"
+            );
+        }
+        require!(
+            self.recommended_scorer.as_ref().is_none_or(|text| {
+                text.len() <= MAX_SCORER_BYTES
+                    && text.bytes().all(|byte| matches!(byte, b' '..=b'~'))
+            }),
+            "recommended_scorer",
+            "it must be one line of at most {MAX_SCORER_BYTES} printable ASCII characters"
         );
         require!(
             self.policy.known_fraud_score_sum >= 1 && self.policy.known_fraud_flagged_by >= 1,

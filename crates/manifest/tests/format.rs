@@ -50,6 +50,46 @@ fn format_3_keeps_its_hash_signatures_and_bytes() {
 }
 
 #[test]
+fn format_4_keeps_its_hash_signatures_and_bytes() {
+    let text = include_str!("fixtures/v4-genesis.json");
+    let genesis = SignedManifest::from_bytes(text.as_bytes()).unwrap();
+    genesis.verify_genesis().unwrap();
+    assert_eq!(genesis.to_bytes(), text.as_bytes());
+    for (field, edited) in [
+        ("\"format\": 4", "\"format\": 3"),
+        ("\"1\": 0", "\"0\": 2"),
+        ("\"max_report_age_days\": 400,", ""),
+        ("3.0, inf", "3.0, 5.0"),
+    ] {
+        let result = SignedManifest::from_bytes(text.replace(field, edited).as_bytes());
+        assert!(
+            result.and_then(|signed| signed.verify_genesis()).is_err(),
+            "{field}"
+        );
+    }
+}
+
+#[test]
+fn a_version_of_format_4_may_follow_each_earlier_format() {
+    let fixtures = [
+        GENESIS,
+        include_bytes!("fixtures/v2-genesis.json"),
+        include_bytes!("fixtures/v3-genesis.json"),
+    ];
+    for bytes in fixtures {
+        let genesis = SignedManifest::from_bytes(bytes).unwrap();
+        let mut draft = genesis.manifest().draft_successor();
+        draft.max_report_age_days = Some(400);
+        let successor = SignedManifest::from_bytes(&SignedManifest::new(draft).to_bytes()).unwrap();
+        assert_eq!(successor.manifest().get_format(), 4);
+        (successor
+            .manifest()
+            .verify_contents(Some(genesis.manifest())))
+        .unwrap();
+    }
+}
+
+#[test]
 fn reformatting_the_json_keeps_the_hash() {
     let json: serde_json::Value = serde_json::from_slice(GENESIS).unwrap();
     let compact = SignedManifest::from_bytes(json.to_string().as_bytes()).unwrap();

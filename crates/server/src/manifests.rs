@@ -169,6 +169,8 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             manifest_hash: hex::encode(newest.hash),
             member_count: newest.counted_member_count as u16,
             min_responders: newest.manifest.min_responders,
+            max_report_age_days: newest.manifest.max_report_age_days,
+            recommended_scorer: newest.manifest.recommended_scorer.clone(),
             external_bytes_sent: (endpoints.iter())
                 .map(|endpoint| endpoint.get_byte_counts().external_sent)
                 .sum(),

@@ -39,6 +39,10 @@ pub struct ManifestChanges {
     pub known_fraud_score_sum: Option<u32>,
     /// A new flagger threshold of the policy.
     pub known_fraud_flagged_by: Option<u32>,
+    /// A new [`Manifest::max_report_age_days`].
+    pub max_report_age_days: Option<Option<u32>>,
+    /// A new [`Manifest::recommended_scorer`].
+    pub recommended_scorer: Option<Option<String>>,
     /// A new retention period.
     pub retention_s: Option<u32>,
     /// New quotas.
@@ -172,6 +176,11 @@ impl ManifestChanges {
         assign_if_some(
             &mut draft.policy.known_fraud_flagged_by,
             self.known_fraud_flagged_by,
+        );
+        assign_if_some(&mut draft.max_report_age_days, self.max_report_age_days);
+        assign_if_some(
+            &mut draft.recommended_scorer,
+            self.recommended_scorer.clone(),
         );
         assign_if_some(&mut draft.retention_s, self.retention_s);
         draft.authenticates_sums |= self.authenticate_sums;

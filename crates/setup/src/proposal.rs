@@ -8,7 +8,7 @@ use std::{fs, path::PathBuf};
 use nilhaven_config::{
     ConfigError,
     files::{Access, Document, replace_file},
-    read_manifest,
+    parse_recommended_scorer, read_manifest,
 };
 use nilhaven_manifest::{
     Manifest, ManifestError, ManifestSignature, Role, SealedSealingKey, SealedSeeds,
@@ -242,6 +242,7 @@ impl Proposal {
         let index = aggregator.find_own_index(&manifest.aggregators)?;
         self.check_root_of_trust(aggregator, manifest)?;
         aggregator.check_own_secrets(manifest)?;
+        parse_recommended_scorer(manifest)?;
 
         let version = manifest.version;
         let record_path = get_signature_record_path(aggregator, version);

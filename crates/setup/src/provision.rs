@@ -129,9 +129,11 @@ impl Organization {
             NodeId::Member { member, node } => {
                 let listen = options.select_listen_address(&options.store_peers)?;
                 let store = StoreSection::new(listen, options.store_peers.iter().cloned());
-                NodeConfig::Member(Box::new(MemberConfig::new(
-                    member, node, data_dir, http, store,
-                )))
+                NodeConfig::Member(Box::new(MemberConfig {
+                    scorer: nilhaven_config::parse_recommended_scorer(manifest)?
+                        .unwrap_or_default(),
+                    ..MemberConfig::new(member, node, data_dir, http, store)
+                }))
             }
             NodeId::Aggregator { .. } if !options.store_peers.is_empty() => {
                 return Err(ConfigError::describe_setting(

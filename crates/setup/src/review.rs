@@ -129,6 +129,13 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
             changes.push(format!("{name}: {old} -> {new}"));
         }
     }
+    let [new_texts, old_texts] = [manifest, previous].map(list_optional_settings);
+    for ((name, new), (_, old)) in new_texts.into_iter().zip(old_texts) {
+        if new != old {
+            let [old, new] = [old, new].map(|text| text.unwrap_or_else(|| "none".to_owned()));
+            changes.push(format!("{name}: {old} -> {new}"));
+        }
+    }
     if manifest.authenticates_sums && !previous.authenticates_sums {
         changes
             .push("authenticates_sums: no effect, since every new sum is authenticated".to_owned());
@@ -196,6 +203,14 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
     let new_routing = manifest.routing.iter().skip(previous.routing.len());
     changes.extend(new_routing.map(|entry| format!("route to {}", format_routing(entry))));
     changes
+}
+
+fn list_optional_settings(manifest: &Manifest) -> [(&'static str, Option<String>); 2] {
+    let max_age = manifest.max_report_age_days.map(|days| days.to_string());
+    [
+        ("max_report_age_days", max_age),
+        ("recommended_scorer", manifest.recommended_scorer.clone()),
+    ]
 }
 
 fn list_member_changes(manifest: &Manifest, previous: &Manifest, changes: &mut Vec<String>) {
@@ -340,6 +355,9 @@ impl Display for Summary<'_> {
             policy.known_fraud_score_sum, policy.known_fraud_flagged_by
         )?;
         writeln!(output, "retention_s: {}", manifest.retention_s)?;
+        for (name, text) in list_optional_settings(manifest) {
+            text.map_or(Ok(()), |text| writeln!(output, "{name}: {text}"))?;
+        }
         for entry in &manifest.routing {
             writeln!(output, "routing: {}", format_routing(entry))?;
         }

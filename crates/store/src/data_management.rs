@@ -1,5 +1,6 @@
 //! The store's operations for searching, purging and compacting.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use nilhaven_api::limits::MAX_PURGE_REPORTS;
@@ -68,13 +69,27 @@ impl Store {
         let now_ms = self.inner.node.get_unix_time_ms();
         let before_ms = before_ms.min(now_ms.ok_or(StoreError::UnknownTime)?.saturating_add(1));
         self.wait_for_expiry(before_ms.saturating_sub(1)).await?;
-        let (mut entries, suspended) = self
+        let (mut entries, purgeable_ids) = self
             .read_records(move |state| {
                 // A suspension may start or end between two of these reads.
                 let mut suspended = state.list_suspended_reports()?;
                 let entries = state.list_expired_reports(before_ms, after, MAX_PURGE_REPORTS)?;
                 suspended.append(&mut state.list_suspended_reports()?);
-                Ok((entries, suspended))
+                // The maximum report age is the consortium's choice, and deletes nothing.
+                let mut purgeable_ids = BTreeSet::new();
+                for entry in &entries {
+                    let report = state
+                        .read_record(&entry.report_id)?
+                        .and_then(|record| record.report);
+                    let own_entry = report.and_then(|report| ExpiryEntry::from_report(&report));
+                    let is_purgeable = |own: &ExpiryEntry| {
+                        own.expires_at_ms < before_ms
+                            && own.expires_at_ms <= proven_ms
+                            && !suspended.contains(own)
+                    };
+                    purgeable_ids.extend(own_entry.filter(is_purgeable).map(|own| own.report_id));
+                }
+                Ok((entries, purgeable_ids))
             })
             .await?;
         let proven_count = entries.partition_point(|entry| entry.expires_at_ms <= proven_ms);
@@ -85,7 +100,7 @@ impl Store {
         entries.truncate(proven_count);
         let next_after = (entries.last().filter(|_| has_more))
             .map(|last| (last.expires_at_ms, last.report_id.clone()));
-        entries.retain(|entry| !suspended.contains(entry));
+        entries.retain(|entry| purgeable_ids.contains(&entry.report_id));
         let operations = entries.into_iter().map(|entry| Operation::Retract {
             report_id: entry.report_id,
         });

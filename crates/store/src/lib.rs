@@ -40,6 +40,7 @@ mod raft_types;
 mod recovery;
 mod replica;
 mod report;
+mod report_age;
 mod report_levels;
 mod rescoring;
 mod retokenization;
@@ -56,6 +57,7 @@ mod timekeeping;
 mod write_copies;
 mod writer;
 
+pub use crate::storage::report_age::MaxReportAge;
 pub use api_tokens::table::TokenTable;
 pub use audit::AuditKey;
 pub use config::{StoreConfig, StoreOptions};

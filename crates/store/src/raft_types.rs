@@ -14,6 +14,7 @@ use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
 use crate::storage::audit::AuditRecord;
 use crate::storage::disputes::{DisputeChange, DisputeOutcome};
 use crate::storage::machine::StateMachine;
+use crate::storage::report_age::MaxReportAge;
 use crate::storage::scoring_queue::AnswerBatch;
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::shards::{BuildId, ShardLabel};
@@ -185,6 +186,7 @@ pub(crate) enum Operation {
     Audit(AuditRecord),
     PruneAudit(AuditPosition),
     SetApproval(Approval),
+    ApplyReportAge(MaxReportAge),
 }
 
 impl Operation {

@@ -323,7 +323,11 @@ impl Replica {
                 tokio::time::sleep_until(paced.start_at).await;
             }
             let (mut last_log_id, mut outcomes) = (None, Vec::new());
-            for part in split_by_due_reports(operations.clone(), node.get_unix_time_ms()) {
+            for part in split_by_due_reports(
+                operations.clone(),
+                &self.get_age_limit(),
+                node.get_unix_time_ms(),
+            ) {
                 let response = self
                     .propose_command(self.create_command(node, part))
                     .await?;

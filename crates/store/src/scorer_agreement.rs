@@ -13,10 +13,19 @@ use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::replica::Replica;
+use crate::store::Store;
 use crate::writer::withdraw_cover;
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Store {
+    /// Returns the replicated scorer, once a leader has set it.
+    pub fn get_scorer(&self) -> Option<ScorerSettings> {
+        let replica = self.inner.node.get_replica().ok()?;
+        (replica.storage.machine).inspect_progress(|progress| progress.scorer.clone())
+    }
+}
 
 /// A node reads its configuration only when it starts, and every start changes the membership.
 pub(crate) async fn run_scorer_agreement(node: &Node, replica: &Replica) {

@@ -143,9 +143,13 @@ impl Store {
     pub async fn mark_overdue_records(&self, records: &mut [ReportRecord]) {
         let (node, check) = (&self.inner.node, &self.inner.node.expiry_check);
         let deadline = Instant::now() + node.get_request_timeout();
+        let age_limit = node
+            .get_replica()
+            .map(|replica| replica.get_age_limit())
+            .unwrap_or_default();
         let is_overdue = |record: &ReportRecord, time_ms: i64| {
-            let expires_at_ms =
-                (record.report.as_ref()).and_then(|report| report.content.expires_at_ms);
+            let expires_at_ms = (record.report.as_ref())
+                .and_then(|report| age_limit.get_expiry_ms(&report.content));
             record.state == ReportState::Live
                 && expires_at_ms
                     .is_some_and(|expiry_ms| expiry_ms <= time_ms - MAX_INITIAL_EXPIRY_LAG_MS)

@@ -333,6 +333,8 @@ fn build_status_schemas() -> Value {
         "member_count": describe_count("Members in that manifest that are not staged."),
         "staged": describe_type("boolean", "Present while the member is staged, so that its reports count in no verdict."),
         "min_responders": describe_count("The threshold k in that manifest."),
+        "max_report_age_days": describe_count("For how many days after that of its confirmation a report counts."),
+        "recommended_scorer": describe_type("string", "The `[scorer]` that the manifest recommends, as an inline TOML table."),
         "uptime_s": describe_count("Time since the server started."),
         "cpu_us": describe_count("User and system CPU time of the process."),
         "kernel_cpu_us": describe_count("The system part of `cpu_us`."),
@@ -372,6 +374,8 @@ fn build_status_schemas() -> Value {
         "compacted_index": describe_count("The files hold nothing erased before this log index."),
         "storage_key": describe_type("string", "ID of the key of the files; during a rotation, the previous one."),
         "scorer_overridden": describe_type("boolean", "The member uses another scorer than this node's."),
+        "report_age_pending": describe_type("boolean", "Some reports still expire by an earlier `max_report_age_days`."),
+        "scorer_differs_from_recommended": describe_type("boolean", "The member uses another scorer than `recommended_scorer`."),
         "unscored_count": describe_count("Identifiers that await the scoring service."),
         "rescored_index": describe_count("Every identifier has been scored since this log index."),
         "failing_count": describe_count("Identifiers that the scoring service fails on, although it scores others."),
@@ -426,7 +430,7 @@ fn build_status_schemas() -> Value {
         "total": reference_schema("TrafficSample"),
     });
     json!({
-        "Status": describe_object(status, &["staged", "staged_members", "store", "coverage", "import_per_s", "remaining_import_identifiers", "token_proof_key", "required_approval", "decline_cause", "members"]),
+        "Status": describe_object(status, &["staged", "staged_members", "max_report_age_days", "recommended_scorer", "store", "coverage", "import_per_s", "remaining_import_identifiers", "token_proof_key", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
         "StoreState": describe_object(store, &["scoring_error", "clock_error", "history", "kept_quarantines"]),
         "Coverage": describe_object(coverage, &[]),

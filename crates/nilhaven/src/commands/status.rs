@@ -232,8 +232,18 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
             .into_iter()
             .chain((store.unscored_count > 0).then_some(pending))
             .chain(store.clock_error.clone())
+            .chain(store.report_age_pending.then(|| "a change of max_report_age_days has not reached all reports yet".to_owned()))
             .chain(store.scorer_overridden.then(|| mismatch.to_owned()))
     });
+    let is_scorer_different =
+        (status.node.store.iter()).any(|store| store.scorer_differs_from_recommended);
+    let recommendation = (status.node.recommended_scorer.iter())
+        .filter(move |_| is_scorer_different)
+        .map(|table| {
+            format!(
+                "the member's scorer differs from the one that the manifest recommends: {table}"
+            )
+        });
     let quarantines = (status.node.store.iter()).flat_map(|store| &store.kept_quarantines);
     let quarantine_faults = quarantines.map(|path| {
         format!("{path} may hold the only copy of some reports, so no compaction erases it; recover what you need, then delete it")
@@ -268,6 +278,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .chain(status.node.required_approval.clone())
         .chain(scoring_fault)
         .chain(scorer_faults)
+        .chain(recommendation)
         .chain(quarantine_faults)
         .chain(coverage_fault)
         .chain(maintenance_fault)

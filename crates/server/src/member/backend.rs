@@ -13,6 +13,7 @@ use nilhaven_api::{
     TokenName, TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
+use nilhaven_config::parse_recommended_scorer;
 use nilhaven_http::{
     InjectionDisabled, ManifestError, MemberBackend, NodeBackend, PurgeCursor, QueryError,
     QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
@@ -22,6 +23,7 @@ use nilhaven_protocol::member::{AggregatorAddress, KeyState, MemberNode};
 use nilhaven_protocol::message::Allowance;
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::MILLISECOND;
+use nilhaven_scoring::ScorerSettings;
 use nilhaven_store::{AuditKey, FenceError, StoreError, Unavailability};
 use uuid::Uuid;
 
@@ -84,6 +86,15 @@ impl Node {
         self.driver.network.explain_not_ready_reasons(reasons)
     }
 
+    fn differs_from_recommended(&self, scorer: &ScorerSettings) -> bool {
+        let versions = self.manifests.get_versions();
+        match parse_recommended_scorer(&versions.get_newest().manifest) {
+            Ok(None) => false,
+            Ok(Some(config)) => !ScorerSettings::new(&config).is_ok_and(|other| other == *scorer),
+            Err(_) => true,
+        }
+    }
+
     fn get_store_state(&self) -> StoreState {
         let status = self.store.get_status();
         StoreState {
@@ -97,6 +108,11 @@ impl Node {
             storage_key: status.storage_key.map(|id| id.to_string()),
             identifier_count: status.token_count,
             scorer_overridden: status.is_scorer_overridden,
+            report_age_pending: self.store.is_report_age_pending(self.get_max_report_age()),
+            scorer_differs_from_recommended: self
+                .store
+                .get_scorer()
+                .is_some_and(|scorer| self.differs_from_recommended(&scorer)),
             unscored_count: status.unscored_count,
             rescored_index: status.rescored_index,
             failing_count: status.failing_count,

@@ -21,6 +21,7 @@ mod query;
 mod query_log;
 mod query_queue;
 mod query_threads;
+mod report_age;
 mod reports;
 mod retokenization;
 mod staging;

@@ -230,6 +230,7 @@ impl Node {
         tokio::spawn(Arc::clone(&node).detect_faults());
         node.connect_fence();
         node.start_dispute_tasks();
+        tokio::spawn(Arc::clone(&node).follow_max_report_age());
         let explainer = Arc::clone(&node);
         node.store.set_trace_source(Arc::new(move |request| {
             let json = match request {

@@ -8,7 +8,7 @@ use nilhaven_api::{FIRST_REVISION, LevelChange};
 use nilhaven_crypto::Token;
 use serde::de::DeserializeOwned;
 
-use super::schema::{ExpiryEntry, Record, create_checksum_key, create_former_tokens_key};
+use super::schema::{Record, create_checksum_key, create_former_tokens_key};
 use super::search::list_search_keys;
 use super::transaction::Transaction;
 use crate::codec::{decode, encode};
@@ -118,7 +118,11 @@ impl Transaction<'_> {
                 );
             }
         }
-        let expiry_key = ExpiryEntry::from_report(saved).map(|entry| entry.to_key());
+        let expiry_key = self
+            .progress
+            .age_limit
+            .create_entry(&saved.content)
+            .map(|entry| entry.to_key());
         let saved_keys = list_search_keys(&self.state.search_key, saved).chain(expiry_key);
         self.pending_rows.extend(saved_keys.map(|key| (key, None)));
         self.pending_rows.extend(

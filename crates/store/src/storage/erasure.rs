@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Storage;
 use super::engine::convert_error;
+use super::report_age::AgeLimit;
 use super::schema::{
     ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record, create_checksum_key,
     create_former_tokens_key, create_report_key,
@@ -32,10 +33,15 @@ pub(crate) struct Erasure {
 /// Returns the keys of the rows that exist only for `report`, besides its record.
 fn list_derived_keys<'a>(
     key: &'a SearchKey,
+    age_limit: &AgeLimit,
     report: &'a StoredReport,
 ) -> impl Iterator<Item = Vec<u8>> {
     list_search_keys(key, report)
-        .chain(ExpiryEntry::from_report(report).map(|entry| entry.to_key()))
+        .chain(
+            age_limit
+                .create_entry(&report.content)
+                .map(|entry| entry.to_key()),
+        )
         .chain(
             [create_former_tokens_key, create_checksum_key]
                 .map(|create_key| create_key(&report.content.report_id)),
@@ -47,11 +53,9 @@ impl Transaction<'_> {
     pub(super) fn retract_report(&mut self, report_id: &str) -> io::Result<RetractOutcome> {
         let outcome = match self.read_record(report_id)? {
             Some(record) if record.report.is_some() => {
-                for key in record
-                    .report
-                    .iter()
-                    .flat_map(|report| list_derived_keys(&self.state.search_key, report))
-                {
+                for key in record.report.iter().flat_map(|report| {
+                    list_derived_keys(&self.state.search_key, &self.progress.age_limit, report)
+                }) {
                     self.pending_rows.insert(key, None);
                 }
                 self.write_record(report_id, record, ReportState::Retracted)?;

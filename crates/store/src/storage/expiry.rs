@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering;
 use itertools::Itertools;
 
 use super::engine::convert_error;
+use super::report_age::AgeLimit;
 use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress};
 use super::state::{RECORDS, State};
 use super::timeline::DAY_MS;
@@ -32,11 +33,12 @@ const MAX_BACKLOG_AGE_MS: u64 = 3_000;
 /// `unix_time_ms` than it can expire. Such a report then never counts.
 pub(crate) fn split_by_due_reports(
     operations: Arc<Vec<Operation>>,
+    age_limit: &AgeLimit,
     unix_time_ms: Option<i64>,
 ) -> Vec<Arc<Vec<Operation>>> {
     let is_due = |operation: &Operation| {
         matches!(operation, Operation::Save(report) | Operation::Stage(report)
-            if report.content.expires_at_ms.is_some_and(|time_ms| Some(time_ms) <= unix_time_ms))
+            if age_limit.get_expiry_ms(&report.content).is_some_and(|time_ms| Some(time_ms) <= unix_time_ms))
     };
     let due_indexes = operations.iter().positions(is_due);
     let starts = Vec::from_iter(due_indexes.step_by(MAX_REPORTS_PER_UPDATE).skip(1));
@@ -100,7 +102,12 @@ impl State {
 impl Transaction<'_> {
     /// Adds a new report to the expiry order, and returns the state in which it starts.
     pub(super) fn schedule_expiry(&mut self, report: &StoredReport) -> ReportState {
-        let Some(entry) = ExpiryEntry::from_report(report) else {
+        self.insert_expiry_entry(self.progress.age_limit.create_entry(&report.content))
+    }
+
+    /// Returns the state of a report that has `entry`.
+    pub(super) fn insert_expiry_entry(&mut self, entry: Option<ExpiryEntry>) -> ReportState {
+        let Some(entry) = entry else {
             return ReportState::Live;
         };
         self.pending_rows.insert(entry.to_key(), Some(Vec::new()));

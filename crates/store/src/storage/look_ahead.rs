@@ -168,7 +168,7 @@ impl Transaction<'_> {
         is_added: bool,
     ) -> io::Result<()> {
         if let Some(LookAhead { position, .. }) = &self.progress.look_ahead
-            && let Some(time_ms) = report.content.expires_at_ms
+            && let Some(time_ms) = self.progress.age_limit.get_expiry_ms(&report.content)
             && (time_ms, &report.content.report_id) <= (position.expires_at_ms, &position.report_id)
         {
             return self.set_scheduled(report, time_ms, is_added);

@@ -30,6 +30,7 @@ mod read_ahead;
 mod read_errors;
 mod recent;
 mod release_files;
+pub(crate) mod report_age;
 pub(crate) mod retokenization;
 mod rewritable;
 pub(crate) mod schema;

@@ -34,6 +34,7 @@
 use std::borrow::Cow;
 use std::io;
 
+use nilhaven_api::ValidReport;
 use nilhaven_crypto::Token;
 use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,7 @@ use serde::{Deserialize, Serialize};
 use super::expiry::CLOCK_TOLERANCE_MS;
 use super::look_ahead::LookAhead;
 use super::packed_id::{append_report_id, parse_report_id};
+use super::report_age::AgeLimit;
 use super::service_levels::{QueueProgress, ServiceProgress};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{LogId, LogPosition, StoredMembership};
@@ -84,6 +86,8 @@ pub(crate) struct Progress {
     /// `None` until `Operation::StartLookAhead`.
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
     pub look_ahead: Option<LookAhead>,
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    pub age_limit: AgeLimit,
 }
 
 impl Progress {
@@ -162,11 +166,16 @@ pub(crate) struct ExpiryEntry {
 }
 
 impl ExpiryEntry {
-    pub(super) fn from_report(report: &StoredReport) -> Option<Self> {
-        Some(Self {
-            expires_at_ms: report.content.expires_at_ms?,
-            report_id: report.content.report_id.clone(),
-        })
+    pub(super) fn new(expires_at_ms: i64, report: &ValidReport) -> Self {
+        Self {
+            expires_at_ms,
+            report_id: report.report_id.clone(),
+        }
+    }
+
+    /// Returns the entry of `report` in a store without a maximum report age.
+    pub(crate) fn from_report(report: &StoredReport) -> Option<Self> {
+        Some(Self::new(report.content.expires_at_ms?, &report.content))
     }
 
     pub(super) fn to_key(&self) -> Vec<u8> {

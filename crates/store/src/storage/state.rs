@@ -417,7 +417,7 @@ impl State {
         self.database.read_value(RECORDS, key)
     }
 
-    pub(super) fn read_record(&self, report_id: &str) -> io::Result<Option<Record<'static>>> {
+    pub(crate) fn read_record(&self, report_id: &str) -> io::Result<Option<Record<'static>>> {
         let value = (self.database).read_row(RECORDS, &create_report_key(report_id))?;
         (value.map(|value| Record::decode(&value, report_id))).transpose()
     }

@@ -263,6 +263,9 @@ impl<'a> Transaction<'a> {
             Operation::PruneAudit(through) => {
                 self.prune_audit_entries(*through).map(Outcome::Applied)
             }
+            Operation::ApplyReportAge(target) => self
+                .apply_report_age(*target)
+                .map(|()| Outcome::Applied(true)),
             Operation::SetApproval(approval) => self.set_approval(approval).map(Outcome::Applied),
             Operation::ChangeApiToken(change) => {
                 Ok(Outcome::ChangeApiToken(self.change_api_token(*change)))

@@ -1,5 +1,7 @@
 //! `nilhaven manifest draft`: the changes of the next version.
 
+use std::path::{Path, PathBuf};
+
 use anyhow::Context;
 use nilhaven_manifest::RoutingEntry;
 use nilhaven_setup::{ManifestChanges, QuotaChange, proposal::Proposal};
@@ -52,6 +54,12 @@ pub struct DraftOptions {
     /// The lowest flagged_by that is known fraud [default for version 1: 3]
     #[arg(long, value_name = "COUNT")]
     known_fraud_flagged_by: Option<u32>,
+    /// For how many days after its confirmation a report counts, or `none` [default for version 1: none]
+    #[arg(long, value_name = "DAYS", value_parser = parse_max_age)]
+    max_report_age_days: Option<MaxAgeDays>,
+    /// Recommend the built-in [scorer] of this TOML file to all members, or `none`
+    #[arg(long, value_name = "FILE")]
+    recommend_scorer: Option<PathBuf>,
     /// How long a query ID can be retried [default for version 1: 3600]
     #[arg(long, value_name = "SECONDS")]
     retention_s: Option<u32>,
@@ -76,6 +84,23 @@ pub struct DraftOptions {
     /// The first query ID timestamp that --committees applies to, in RFC 3339
     #[arg(long, value_name = "TIME", requires = "committees")]
     committees_from: Option<jiff::Timestamp>,
+}
+
+/// The alias keeps clap from taking the option's value as optional.
+type MaxAgeDays = Option<u32>;
+
+fn parse_max_age(text: &str) -> Result<MaxAgeDays, &'static str> {
+    let days = (text != "none").then(|| text.parse()).transpose();
+    days.map_err(|_| "expected a number of days, or none")
+}
+
+fn read_recommended_scorer(path: &Path) -> anyhow::Result<Option<String>> {
+    if path == Path::new("none") {
+        return Ok(None);
+    }
+    let describe_file = || format!("cannot use --recommend-scorer {}", path.display());
+    let document = std::fs::read_to_string(path).with_context(describe_file)?;
+    (nilhaven_config::format_recommended_scorer(&document).map(Some)).with_context(describe_file)
 }
 
 fn parse_replacement(text: &str) -> Result<(String, String), &'static str> {
@@ -106,6 +131,10 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
         cohort_size: options.cohort_size,
         known_fraud_score_sum: options.known_fraud_score_sum,
         known_fraud_flagged_by: options.known_fraud_flagged_by,
+        max_report_age_days: options.max_report_age_days,
+        recommended_scorer: (options.recommend_scorer.as_deref())
+            .map(read_recommended_scorer)
+            .transpose()?,
         retention_s: options.retention_s,
         authenticate_sums: options.authenticate_sums,
         quotas: QuotaChange {

@@ -9,6 +9,8 @@ mod joining;
 pub mod load;
 mod mistakes;
 mod publishing;
+mod recommended_scorer;
+mod report_age;
 mod roster;
 mod rotation;
 mod setup;

@@ -15,6 +15,7 @@ use super::{apply_entries, open_storage};
 use crate::config::StoreOptions;
 use crate::raft_types::Operation;
 use crate::report::StoredReport;
+use crate::storage::report_age::MaxReportAge;
 use crate::storage::shards::BUCKET_COUNT;
 use crate::storage::state::State;
 use crate::test_data::{create_entry, create_report};
@@ -27,6 +28,7 @@ struct Reference {
     scorer: ScorerSettings,
     reports: BTreeMap<String, StoredReport>,
     time_ms: i64,
+    max_age_days: Option<u32>,
 }
 
 impl Reference {
@@ -60,13 +62,26 @@ impl Reference {
         Operation::Save(report)
     }
 
+    fn get_expiry_ms(&self, report: &StoredReport) -> Option<i64> {
+        let is_too_old =
+            |days: u32, day: i64| day - report.content.confirmed_at_ms / DAY_MS > days.into();
+        let first_day = (self.max_age_days).and_then(|days| {
+            (report.content.confirmed_at_ms / DAY_MS..).find(|&day| is_too_old(days, day))
+        });
+        [
+            report.content.expires_at_ms,
+            first_day.map(|day| day * DAY_MS),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
     fn compute_level(&self, token: Token, time_ms: i64) -> u8 {
         let features = (self.reports.values())
             .filter(|report| report.tokens.contains(&token))
             .filter(|report| {
-                report
-                    .content
-                    .expires_at_ms
+                self.get_expiry_ms(report)
                     .is_none_or(|expiry_ms| expiry_ms > time_ms)
             })
             .map(StoredReport::to_features)
@@ -94,7 +109,7 @@ impl Reference {
             let near_times = Some(self.time_ms + 1)..Some(self.time_ms + 5 * DAY_MS);
             assert!(
                 state.timelines.get(token.to_hash()).is_empty()
-                    || reports.any(|report| near_times.contains(&report.content.expires_at_ms))
+                    || reports.any(|report| near_times.contains(&self.get_expiry_ms(report)))
             );
         }
     }
@@ -131,6 +146,12 @@ fn list_tokens() -> impl Iterator<Item = Token> {
 }
 
 async fn run_random_commands(config: ScorerConfig, seed: u64) {
+    run_with_max_ages(config, seed, &[]).await;
+}
+
+/// Every 7th command applies the next of `max_ages`, in days.
+async fn run_with_max_ages(config: ScorerConfig, seed: u64, max_ages: &[Option<u32>]) {
+    let mut max_ages = max_ages.iter().cycle();
     let (directory, options) = (TempDir::new().unwrap(), StoreOptions::default());
     let mut storage = open_storage(directory.path(), &options).await.unwrap();
     let mut rng = StdRng::seed_from_u64(seed);
@@ -138,6 +159,7 @@ async fn run_random_commands(config: ScorerConfig, seed: u64) {
         scorer: ScorerSettings::new(&config).unwrap(),
         reports: BTreeMap::new(),
         time_ms: 1_000 * DAY_MS,
+        max_age_days: None,
     };
     let (mut scanned, mut table, mut compared_day_count) = (None, HashMap::new(), 0);
     for index in 0..1_500u64 {
@@ -160,6 +182,17 @@ async fn run_random_commands(config: ScorerConfig, seed: u64) {
             }),
             _ => None,
         });
+        if index % 7 == 6
+            && let Some(&days) = max_ages.next()
+        {
+            reference.max_age_days = days;
+            let target = MaxReportAge {
+                manifest_version: index as u32,
+                days,
+            };
+            // One operation sweeps up to 1,024 records.
+            operations.extend([target; 2].map(Operation::ApplyReportAge));
+        }
         let entry = create_entry(index, Some(reference.time_ms), operations);
         apply_entries(&mut storage.machine, vec![entry])
             .await
@@ -185,6 +218,12 @@ async fn run_random_commands(config: ScorerConfig, seed: u64) {
         compared_day_count > 1_000,
         "compared {compared_day_count} days"
     );
+}
+
+#[tokio::test]
+async fn levels_match_the_reports_while_the_maximum_age_changes() {
+    let max_ages = [Some(1), Some(4), None, Some(2), Some(2), Some(30), Some(3)];
+    run_with_max_ages(ScorerConfig::default(), 3, &max_ages).await;
 }
 
 #[tokio::test]

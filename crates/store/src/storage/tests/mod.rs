@@ -13,6 +13,7 @@ mod initial;
 mod large_transactions;
 mod recent;
 mod reference;
+mod report_age;
 mod service_floor;
 mod version_4;
 

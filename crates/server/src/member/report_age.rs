@@ -1,0 +1,35 @@
+//! Keeps the report store at the newest manifest's maximum report age.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nilhaven_store::{MaxReportAge, Role};
+
+use super::node::Node;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Node {
+    pub fn get_max_report_age(&self) -> MaxReportAge {
+        let versions = self.manifests.get_versions();
+        let manifest = &versions.get_newest().manifest;
+        MaxReportAge {
+            manifest_version: manifest.version,
+            days: manifest.max_report_age_days,
+        }
+    }
+
+    /// Applies each new maximum while this node leads its store.
+    pub async fn follow_max_report_age(self: Arc<Self>) {
+        loop {
+            let target = self.get_max_report_age();
+            if self.store.is_report_age_pending(target)
+                && self.store.get_status().role == Role::Leader
+                && let Err(error) = self.store.apply_report_age(target).await
+            {
+                tracing::debug!(%error, "the sweep for max_report_age_days will be continued");
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}

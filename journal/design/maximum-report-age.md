@@ -1,0 +1,28 @@
+# A maximum report age, and a recommended scorer
+
+## Problem
+
+In a trial as a bank, a case from 1995 and today's mule gave the same verdict, and three old cases gave `known_fraud`. One case scored 1, 2 or 4, by member.
+
+## The age
+
+| option | why not |
+|---|---|
+| Level 0 in the scorer if the latest confirmation is too old | The index has one summary for each identifier. Old reports would still count beside a new one, and a report with its own level has no day there. |
+| Refuse or rewrite `expires_at` when a report is saved | Saved reports would stay. A retry would conflict after a change, and a raised maximum could not undo it. |
+| A second cursor over a second order, by `confirmed_at` | It needs no sweep, but repeats the look-ahead, the timelines and the handling of wrong clocks. |
+| **The expiry order holds the earlier of `expires_at` and the end of the maximum** | Chosen. The others were not built. |
+
+The maximum is replicated with the store's progress, with the position of a sweep by report ID. So every replica knows which maximum applies to a report, and no record changes.
+One log entry sweeps 1,024 records. A report that stays live keeps its tally and its service level. The manifest version orders the maximums, so a leader with an older manifest reverts nothing.
+
+- The age ends at midnight UTC, where covered answers are exact for any number of reports.
+- A purge still goes by `expires_at`. Otherwise a majority of aggregators could make every member's nightly purge delete its reports.
+- The sweep's entries do not wait for the write gate one by one, which would allow about one a second. A concurrent loop passes the gate, so a member whose tables fall behind withdraws as usual.
+- With a maximum, every report has a row in the expiry order, and every member depends on the agreed time.
+
+## The scorer
+
+The manifest holds the table as a string of TOML. As JSON numbers, the thresholds would make the hash depend on float parsing, and `inf` could not be written. It would also make the manifest crate depend on the gRPC client.
+
+It is a recommendation. Applying it automatically would replace a bank's own model and withdraw all covers at once, and no other organization could verify it anyway.
