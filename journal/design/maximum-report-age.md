@@ -14,12 +14,22 @@ In a trial as a bank, a case from 1995 and today's mule gave the same verdict, a
 | **The expiry order holds the earlier of `expires_at` and the end of the maximum** | Chosen. The others were not built. |
 
 The maximum is replicated with the store's progress, with the position of a sweep by report ID. So every replica knows which maximum applies to a report, and no record changes.
-One log entry sweeps 1,024 records. A report that stays live keeps its tally and its service level. The manifest version orders the maximums, so a leader with an older manifest reverts nothing.
+One log entry sweeps 1,024 records, or 4,096 identifiers. A report that stays live keeps its tally and its service level. The manifest version orders the maximums, so a leader with an older manifest reverts nothing.
 
 - The age ends at midnight UTC, where covered answers are exact for any number of reports.
 - A purge still goes by `expires_at`. Otherwise a majority of aggregators could make every member's nightly purge delete its reports.
 - The sweep's entries do not wait for the write gate one by one, which would allow about one a second. A concurrent loop passes the gate, so a member whose tables fall behind withdraws as usual.
 - With a maximum, every report has a row in the expiry order, and every member depends on the agreed time.
+
+The first version bounded only the records. With the synthetic history, whose reports have about 700 identifiers each, one entry then stalled a store for seconds, and a save got 503.
+
+One run with the test profile on a busy machine, six members of one node. The largest had 301,000 reports and 905,000 identifiers. All 112 queries of the run were complete, and every save succeeded.
+
+| change | its identifiers afterwards | time | covered |
+|---|---|---|---|
+| none to 10,000 days | 905,000 | 12 s | throughout |
+| to 180 days | 552,000 | 46 s | again after 43 s |
+| to none | 905,000 | 30 s | again after 23 s |
 
 ## The scorer
 

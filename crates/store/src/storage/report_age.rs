@@ -13,11 +13,14 @@ use serde::{Deserialize, Serialize};
 use super::engine::convert_error;
 use super::expiry::MAX_REPORTS_PER_UPDATE;
 use super::packed_id::parse_report_id;
-use super::schema::{ExpiryEntry, REPORT_PREFIX, create_report_key};
+use super::schema::{ExpiryEntry, REPORT_PREFIX, Record, create_report_key};
 use super::state::RECORDS;
 use super::timeline::DAY_MS;
 use super::transaction::Transaction;
 use crate::report::ReportState;
+
+/// Bounds the work of one log entry if reports have many identifiers.
+const MAX_TOKENS_PER_STEP: usize = 4 * MAX_REPORTS_PER_UPDATE;
 
 /// The maximum report age in one manifest version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,9 +98,19 @@ impl Transaction<'_> {
             return Ok(());
         };
         let report_ids = self.list_report_ids(after)?;
+        let mut token_count = 0;
         for report_id in &report_ids {
-            self.move_expiry_entry(report_id)?;
+            if let Some(record) = self.read_record(report_id)? {
+                token_count += record
+                    .report
+                    .as_ref()
+                    .map_or(0, |report| report.tokens.len());
+                self.move_expiry_entry(report_id, record)?;
+            }
             self.progress.age_limit.advance_sweep(report_id);
+            if token_count >= MAX_TOKENS_PER_STEP {
+                return Ok(());
+            }
         }
         if report_ids.len() < MAX_REPORTS_PER_UPDATE {
             self.progress.age_limit.sweep = None;
@@ -127,10 +140,7 @@ impl Transaction<'_> {
     }
 
     /// A report leaves its tokens' schedules before the sweep passes it, and enters them afterwards.
-    fn move_expiry_entry(&mut self, report_id: &str) -> io::Result<()> {
-        let Some(record) = self.read_record(report_id)? else {
-            return Ok(());
-        };
+    fn move_expiry_entry(&mut self, report_id: &str, record: Record) -> io::Result<()> {
         let (Some(report), limit) = (record.report.as_deref(), &self.progress.age_limit) else {
             return Ok(());
         };

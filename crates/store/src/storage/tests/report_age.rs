@@ -84,3 +84,24 @@ async fn writes_and_a_restart_during_a_sweep_leave_every_report_with_the_new_max
         2_996
     );
 }
+
+#[tokio::test]
+async fn one_step_sweeps_few_reports_with_many_identifiers() {
+    let directory = TempDir::new().unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let saves = (0..40).map(|number| {
+        let mut report = create_report(&format!("case-{number}"), &Vec::from_iter(0..=u8::MAX));
+        report.content.confirmed_at_ms = 0;
+        Operation::Save(report)
+    });
+    apply_commands(&mut storage, TODAY, vec![saves.collect()]).await;
+    for expected_count in [24, 8, 0] {
+        let step = vec![vec![create_step(2, Some(10))]];
+        assert_eq!(
+            apply_commands(&mut storage, TODAY, step).await,
+            expected_count
+        );
+    }
+}
