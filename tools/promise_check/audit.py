@@ -12,6 +12,7 @@ from urllib.parse import quote
 from .client import read_clock
 from .cluster import Node
 from .history import Decision, Exchange, Export, get_timestamp_s, parse_content
+from .member_records import check_audit_log, check_dispute_counts
 from .recorder import Recorder
 from .report_model import VISIBILITY_S
 from .workload import Workload
@@ -158,12 +159,14 @@ async def audit_cluster(recorder: Recorder, workload: Workload, concurrency: int
     """Raises TimeoutError if the cluster does not recover completely."""
     history = recorder.history
     await recorder.client.wait_until_ready(recorder.cluster.list_nodes())
+    await check_dispute_counts(recorder, workload.disputes)
     for member, report_id in workload.pending_retractions:
         await recorder.retract_report(workload.select_node(member), report_id)
     await asyncio.sleep(VISIBILITY_S)
     for member, nodes in enumerate(recorder.cluster.members):
         for node in nodes:
             await export_reports(recorder, member, node)
+        await check_audit_log(recorder, member)
 
     finals = [item for item in history.exchanges if item.operation == "query" and item.is_final()]
     first_finals = {exchange.key: exchange for exchange in reversed(finals)}

@@ -52,9 +52,11 @@ DOCUMENTED_RESPONSES = {
     "commit": WRITE_ERRORS | {(200, "committed"), (202, "pending"), (409, "staged_batches_lost")},
     "amend": AMENDMENT_RESPONSES,
     "set_level": AMENDMENT_RESPONSES,
-    "retract": WRITE_ERRORS | {(200, "retracted"), (404, "report_not_found")},
+    "decide": WRITE_ERRORS | {(200, "decided")},
+    "retract": WRITE_ERRORS | {(200, "retracted"), (200, "decided"), (404, "report_not_found")},
     "read": UNAVAILABLE
-    | {(200, "live"), (404, "report_not_found"), (404, "report_retracted"), (503, "not_ready")},
+    | {(200, "live"), (200, "expired")}
+    | {(404, "report_not_found"), (404, "report_retracted"), (503, "not_ready")},
 }
 
 

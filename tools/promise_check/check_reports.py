@@ -67,8 +67,8 @@ def find_broken_rule(report: Report, exchange: Exchange) -> str | None:
     elif exchange.operation == "retract":
         if outcome == "report_not_found" and report.saved_s:
             return "report_lost"
-    elif outcome in ("live", "report_retracted", "report_not_found"):
-        found = parse_content(exchange.parse_body()) if outcome == "live" else None
+    elif outcome in ("live", "expired", "report_retracted", "report_not_found"):
+        found = parse_content(exchange.parse_body()) if exchange.status == 200 else None
         is_retracted = outcome == "report_retracted"
         if not is_state_allowed(report, found, is_retracted, exchange.sent_s, exchange.received_s):
             return "wrong_read"
@@ -106,6 +106,9 @@ def check_reports(history: History, reports: list[Report], findings: Findings) -
         findings.counts["acknowledged_retractions"] += report.retracted_s < inf
         findings.counts["acknowledged_amendments"] += sum(
             content.revision > 1 for content in report.saved_s
+        )
+        findings.counts["acknowledged_decisions"] += sum(
+            exchange.get_outcome() == "decided" for exchange in report.exchanges
         )
         if has_repeated_revision(report):
             start_s = report.exchanges[0].sent_s

@@ -48,22 +48,28 @@ class Content(NamedTuple):
     revision: int = 1
 
 
+def suspend_content(content: Content) -> Content:
+    """A suspended report flags nothing, so the model lists its suspects as victims."""
+    return content._replace(identifiers=frozenset(), victims=content.identifiers | content.victims)
+
+
 def parse_content(record: dict[str, Any]) -> Content:
-    """Parses the `record` of a read or an export."""
+    """Parses the `record` of a read or an export. Only a suspension expires a report in a run."""
     items = record["identifiers"]
-    return Content(
+    content = Content(
         frozenset(item["value"] for item in items if item.get("role") != "victim"),
         frozenset(item["value"] for item in items if item.get("role") == "victim"),
         record.get("level"),
         record.get("revision", 1),
     )
+    return suspend_content(content) if record.get("state") == "expired" else content
 
 
 @dataclass
 class Exchange:
     """One request to one node, with its response."""
 
-    operation: str  # query, save, stage, commit, amend, set_level, retract or read
+    operation: str  # query, save, stage, commit, amend, set_level, decide, retract or read
     member: int
     node: str
     key: str  # the query ID, payment ID or report ID
@@ -97,6 +103,8 @@ class Exchange:
         document = self.parse_body()
         if "committed" in document:
             return "committed" if document["committed"] else "pending"
+        if "decision" in document:
+            return "decided"
         names = ("code", "outcome", "state", "cause", "status")
         outcome = next((str(document[name]) for name in names if name in document), "malformed")
         return "conflict" if outcome.endswith("_conflict") else outcome

@@ -15,6 +15,7 @@ from .history import PAYMENT_PREFIX, Content, Exchange, Failure, History, Phase,
 
 QUERY_TIMEOUT_S = 2.0
 STALL_TICK_S = 0.002
+REVIEW_PERIOD_S = 10
 # Outlasts a run, but not the largest injected clock error.
 EXPIRES_AT = (datetime.now(UTC) + timedelta(days=2)).isoformat(timespec="seconds")
 
@@ -170,6 +171,32 @@ class Recorder:
     async def retract_report(self, node: Node, report_id: str) -> Exchange:
         response = await self.client.send_request(node, "DELETE", f"/v1/reports/{report_id}")
         return self._record_exchange("retract", node, report_id, [], response)
+
+    async def open_dispute(self, node: Node, dispute_id: str, subject: str) -> int:
+        """Returns the response's status. The history has only the decisions of a dispute."""
+        document = {
+            "dispute_id": dispute_id,
+            "identifier": encode_identifiers([subject])[0],
+            "review_period_s": REVIEW_PERIOD_S,
+        }
+        return (await self.client.send_request(node, "POST", "/v1/disputes", document)).status
+
+    async def find_incoming_dispute(self, node: Node, report_id: str) -> str | None:
+        """Returns the ID of the pending dispute about `report_id`, if `node` lists one."""
+        response = await self.client.send_request(node, "GET", "/v1/incoming-disputes?pending=true")
+        disputes = json.loads(response.body)["disputes"] if response.status == 200 else []
+        return next((item["id"] for item in disputes if report_id in item["report_ids"]), None)
+
+    async def decide_dispute(
+        self, node: Node, dispute_id: str, report_id: str, content: Content | None
+    ) -> Exchange:
+        """Sends the decision that gives `report_id` its `content`, or retracts it for None."""
+        decision = "retract" if content is None else "suspend" if content.victims else "uphold"
+        path = f"/v1/incoming-disputes/{dispute_id}/decision"
+        response = await self.client.send_request(node, "PUT", path, {"decision": decision})
+        if content is None:
+            return self._record_exchange("retract", node, report_id, [], response)
+        return self._record_write("decide", node, report_id, content, response)
 
     async def read_report(self, node: Node, report_id: str) -> Exchange:
         response = await self.client.send_request(node, "GET", f"/v1/reports/{report_id}")

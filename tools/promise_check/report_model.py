@@ -5,8 +5,8 @@ from math import inf
 from .history import Content, Exchange, History
 
 VISIBILITY_S = 5.0
-SAVED_OUTCOMES = ("created", "duplicate", "amended")
-AMENDING_OPERATIONS = ("amend", "set_level")
+SAVED_OUTCOMES = ("created", "duplicate", "amended", "decided")
+AMENDING_OPERATIONS = ("amend", "set_level", "decide")
 CONTENT_OPERATIONS = ("save", "stage", "commit", *AMENDING_OPERATIONS)
 
 
@@ -41,7 +41,7 @@ class Report:
                     possible_amendments.add(content)
             elif exchange.operation == "retract":
                 self.retraction_sent_s = min(self.retraction_sent_s, exchange.sent_s)
-                if outcome in ("retracted", "report_not_found"):
+                if outcome in ("retracted", "decided", "report_not_found"):
                     self.retracted_s = min(self.retracted_s, exchange.received_s)
         # The retry of an applied amendment gets a conflict once a higher revision is saved.
         self.rejected -= possible_amendments

@@ -13,11 +13,18 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from .client import read_clock
 from .cluster import Node
-from .history import NO_RESPONSE, PAYMENT_PREFIX, SKEWED_ID_SUFFIX, Content, Exchange
+from .history import (
+    NO_RESPONSE,
+    PAYMENT_PREFIX,
+    SKEWED_ID_SUFFIX,
+    Content,
+    Exchange,
+    suspend_content,
+)
 from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
 from .recorder import Recorder
 from .report_model import SAVED_OUTCOMES, VISIBILITY_S
@@ -32,9 +39,15 @@ LEVELS = (None, 1, 2, 3, 4)
 REPORT_CASE_WEIGHTS = {
     **dict.fromkeys(["plain", "race", "conflict", "retract", "overtake", "batch", "amend"], 4),
     "stage": 1,
+    "dispute": 1,
 }
 
 Operation = Callable[[Node], Awaitable[Exchange]]
+
+
+class Dispute(NamedTuple):
+    disputer: int
+    dispute_id: str
 
 
 def create_content(subject: str) -> Content:
@@ -54,6 +67,7 @@ class Workload:
         self.probes = list_probes(self._setup)
         self.subjects: list[str] = []
         self.pending_retractions: list[tuple[int, str]] = []
+        self.disputes: list[Dispute] = []
         self.subjects_per_query = MAX_QUERY_IDENTIFIERS - len(self.probes)
         if self.subjects_per_query < 2:
             raise ValueError(f"member_count is {self._setup.member_count}, but the limit is 18")
@@ -202,6 +216,41 @@ class Workload:
         await self._sleep_randomly(2 * RETRY_DELAY_S)
         await self._retry_write(member, [subject], self._random.choice(operations))
 
+    async def _deliver_dispute(self, member: int, report_id: str, subject: str) -> str | None:
+        """Returns the ID under which `member` lists a new dispute about `subject`.
+
+        Returns None if the traffic stops first, or if the disputer has reached its daily limit.
+        """
+        disputer = self._random.randrange(self._setup.member_count)
+        dispute, status = Dispute(disputer, self._create_name("d")), NO_RESPONSE
+        while status != 429 and not self._stop_event.is_set():
+            if status not in (200, 201):
+                node = self.select_node(disputer)
+                status = await self._recorder.open_dispute(node, dispute.dispute_id, subject)
+                self.disputes += [dispute] * (status in (200, 201))
+            elif found := await self._recorder.find_incoming_dispute(
+                self.select_node(member), report_id
+            ):
+                return found
+            await self._sleep_randomly(2 * RETRY_DELAY_S)
+        return None
+
+    async def _run_dispute_case(self, member: int) -> None:
+        """Suspends a disputed report, and then upholds or retracts it."""
+        subject, report_id = self._create_subject(member), self._create_name("r")
+        await self._save_report(member, report_id, subject)
+        await self._sleep_randomly(2 * VISIBILITY_S)
+        if not (dispute_id := await self._deliver_dispute(member, report_id, subject)):
+            return
+        content = create_content(subject)
+        decide = partial(self._recorder.decide_dispute, dispute_id=dispute_id, report_id=report_id)
+        outcome = self._random.choice([content._replace(revision=3)] * 2 + [None])
+        for state in (suspend_content(content._replace(revision=2)), outcome):
+            if not await self._retry_write(member, [subject], partial(decide, content=state)):
+                self.pending_retractions.append((member, report_id))
+                return
+            await self._sleep_randomly(20)
+
     async def _run_report_case(self) -> None:
         member = self._random.randrange(self._setup.member_count)
         (case,) = self._random.choices(
@@ -211,6 +260,8 @@ class Workload:
             await self._run_amendment_case(member)
         elif case == "stage":
             await self._run_staging_case(member)
+        elif case == "dispute":
+            await self._run_dispute_case(member)
         else:
             await self._run_save_case(member, case)
 
