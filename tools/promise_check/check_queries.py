@@ -1,6 +1,8 @@
 """Checks each response's form and latency (P1), and that a query ID has one answer (P2)."""
 
 from dataclasses import dataclass
+from functools import cache
+from math import inf
 from typing import Any
 
 from .client import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S
@@ -150,6 +152,12 @@ def check_connections(history: History, findings: Findings) -> None:
     for exchange in history.exchanges:
         if exchange.status > NO_RESPONSE:
             responses.setdefault(exchange.node, []).append(exchange)
+
+    @cache
+    def find_first_response_s(node: str, started_s: float) -> float:
+        later = (item for item in responses.get(node, []) if item.sent_s > started_s)
+        return min((item.received_s for item in later), default=inf)
+
     for exchange in history.exchanges:
         node, sent_s = exchange.node, exchange.sent_s
         evidence = f"{node}: {exchange.body}"
@@ -162,12 +170,7 @@ def check_connections(history: History, findings: Findings) -> None:
         if any(item.end_s - item.start_s >= CONNECT_TIMEOUT_S - DEADLINE_S for item in downtimes):
             continue
         restarts = history.list_restarts(node, sent_s - START_TIMEOUT_S, exchange.received_s)
-        is_starting = restarts and not any(
-            response.sent_s > max(restart.end_s for restart in restarts)
-            and response.received_s < sent_s
-            for response in responses.get(node, [])
-        )
-        if is_starting:
+        if restarts and find_first_response_s(node, max(item.end_s for item in restarts)) >= sent_s:
             findings.counts["rejected_at_starting_node"] += 1
         else:
             findings.add_violation("P1", "connection_failed", sent_s, evidence)

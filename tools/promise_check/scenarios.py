@@ -341,6 +341,21 @@ class Scenarios:
                 self._recorder.record_failure("P6", f"inconclusive: {node.name} got no snapshot")
         await self._restart_nodes(others[: len(self._members[0]) // 2], 6)
 
+    async def interrupt_snapshots(self) -> None:
+        """Empties a disk of member 0, and kills or pauses any of its nodes during the transfer."""
+        nodes = self._members[0]
+        await pad_log(self._recorder.client, nodes)
+        for receiver in self._random.sample(nodes, 3):
+            await self._processes.kill_nodes([receiver])
+            await self._processes.erase_disk(receiver)
+            self._processes.start_nodes([receiver])
+            for _ in range(5):
+                await asyncio.sleep(self._random.uniform(0.3, 2))
+                node = self._random.choice([receiver, self._random.choice(nodes)])
+                interrupt = self._random.choice([self._restart_nodes, self._pause_nodes])
+                await interrupt([node], self._random.choice([0.1, 3]))
+            await self._recorder.client.wait_until_ready(nodes)
+
     async def partition_minorities(self) -> None:
         for direction in DIRECTIONS:
             nodes = await self._select_minorities()
