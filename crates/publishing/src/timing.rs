@@ -1,6 +1,7 @@
 //! Every duration of the protocol. Only monotonic clocks are used.
 
 pub use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
+pub(crate) use nilhaven_protocol::timing::compute_repeat_time;
 
 /// How often an owner publishes a version, changed or not.
 pub const VERSION_INTERVAL: Micros = SECOND;

@@ -14,11 +14,13 @@ pub(crate) mod congestion;
 pub(crate) mod estimators;
 pub(crate) mod hedge_budget;
 mod pacing;
+mod phase;
 mod schedule;
 mod token_bucket;
 
 pub use admission_filter::AdmissionFilter;
 pub use pacing::{Pacing, PathTimes, ThreadWaits};
+pub use phase::compute_repeat_time;
 pub use schedule::Schedule;
 pub use token_bucket::TokenBucket;
 
@@ -44,6 +46,9 @@ pub const STALL_TIMEOUT: Micros = QUERY_DEADLINE / 2;
 pub const MAX_SLACK: Micros = QUERY_DEADLINE / 8;
 /// How much slower than another a node may be before the other does its work. It exceeds the usual jitter.
 pub const MAX_ROUND_TRIP_EXCESS: Micros = 2 * MIN_MARGIN;
+
+/// The number of members up to which a frame for each, sent at once, causes no queue.
+pub const SMALL_CONSORTIUM_SIZE: usize = 64;
 
 /// How often a request and its reply wait at an aggregator node: for its interface and its thread, each way.
 pub const WAITS_PER_ROUND_TRIP: Micros = 4;

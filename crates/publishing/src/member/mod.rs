@@ -28,7 +28,7 @@ use crate::relays::Relays;
 use crate::siblings::Siblings;
 use crate::sizing::Sizing;
 use crate::store::{LeaderTerm, LogPosition, StoreReply, StoreRequest};
-use crate::timing::{HELD_VERSION_COUNT, INVENTORY_INTERVAL, Micros};
+use crate::timing::{HELD_VERSION_COUNT, INVENTORY_INTERVAL, Micros, compute_repeat_time};
 use crate::topology::{Assignment, Topology, get_relay_id, get_relay_index};
 use crate::witness::{Witness, WitnessKey};
 use crate::witness_reader::WitnessReader;
@@ -396,7 +396,8 @@ impl StandbyMember {
         self.context.outbox.advance_time(now);
         self.send_due_receipts(now);
         if now >= self.next_inventory_at {
-            self.next_inventory_at = now + INVENTORY_INTERVAL;
+            self.next_inventory_at =
+                compute_repeat_time(self.context.member, INVENTORY_INTERVAL, now);
             self.run_periodic_work(now);
         }
         self.update_publisher(now, |_, _| {});

@@ -23,7 +23,9 @@ use crate::minimum::{Session, Stamp};
 use crate::payload::{Metadata, PayloadId, Sealer, VersionMetadata};
 use crate::sizing::Layout;
 use crate::store::{Changes, LeaderTerm, LogPosition, StoreReply, StoreRequest};
-use crate::timing::{IMPORT_IDLE_TIMEOUT, Micros, VERSION_INTERVAL, WITHDRAWAL_TIMEOUT};
+use crate::timing::{
+    IMPORT_IDLE_TIMEOUT, Micros, VERSION_INTERVAL, WITHDRAWAL_TIMEOUT, compute_repeat_time,
+};
 use crate::witness::Witness;
 use budget::ChangeBudget;
 pub use build::{BuiltShard, ShardBuild};
@@ -426,7 +428,7 @@ impl Publisher {
 
     fn start_read(&mut self, context: &mut Context, now: Micros) {
         self.is_reading = true;
-        self.next_read_at = now + VERSION_INTERVAL;
+        self.next_read_at = compute_repeat_time(context.member, VERSION_INTERVAL, now);
         self.shards.handle_read_start();
         let limit = context.sizing.max_delta_capacity;
         (context.store_requests).push_back(StoreRequest::ReadChanges { limit });
