@@ -73,3 +73,16 @@ Parallel share jobs were dropped. Shares are computed while the disk syncs, and 
 - In the simulator's `coordinator-isolated` load (scale 4, seeds 0 to 39), 185 queries were lost before these changes and those of [many-members](many-members.md), and 222 after. The cause is not traced, and may be chance.
   The test's eight seeds gave 300 and 250 on two earlier bases, which fails its limit, and pass on the one that was merged.
 - Link threads were not measured by themselves on separate machines. Injected delays spread a batch's writes over many turns, which hides both their gain and their cost.
+
+## A busy step thread
+
+At 30,000 queries/s with 40 members, call stacks gave the step 45% for sockets and TLS, 17% for decoding and taking messages, 16% for the coordinator's timers and batches, and 5% for inline jobs. Few turns were large enough for link threads.
+A thread that has used 60% of a core in 100 ms now passes on every job, and every turn of over four operations, unless other processes use the node's cores. Forced off and on, at 20,000/s, one run each without link-time optimization,
+with 3 to 4 stolen cores:
+
+| | five step threads, cores | aggregators, µs per query | p50, ms | verdicts | complete |
+|---|---|---|---|---|---|
+| off | 2.34 | 256 | 143.4 | .99999 | .979 |
+| on | 1.65 | 295 | 144.1 | .9997 | .959 |
+
+So it raises the step's capacity by two fifths, and does harm where cores are scarce.

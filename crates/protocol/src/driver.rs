@@ -20,6 +20,11 @@ pub trait Executor<T> {
     /// Reads the node's clocks.
     fn read_clocks(&self) -> Now;
 
+    /// Returns whether the step's thread is so busy that no job should run on it.
+    fn is_thread_busy(&self) -> bool {
+        false
+    }
+
     /// Runs `job` on the step's own thread.
     fn run_job(&mut self, job: Job<T>) -> T {
         (job.run)(self.read_clocks().monotonic)
@@ -36,7 +41,7 @@ pub fn run_step<N: Node>(node: &mut N, executor: &mut impl Executor<N::JobOutput
         node.handle_timeout(executor.read_clocks());
         while let Some(job) = node.poll_job() {
             let cost = match job.kind {
-                _ if job.is_bulk => usize::MAX,
+                _ if job.is_bulk || executor.is_thread_busy() => usize::MAX,
                 JobKind::Vote | JobKind::ReadPage => usize::MAX,
                 JobKind::Evaluate { .. } => EVALUATION_WEIGHT * job.item_count,
                 JobKind::DecodeCover => job.item_count.div_ceil(COVER_TOKENS_PER_ELEMENT),

@@ -23,6 +23,7 @@ pub mod process;
 mod query_metrics;
 mod scheduling;
 mod standby;
+mod step_load;
 mod step_timer;
 mod thread_pools;
 mod wake_pacing;

@@ -26,7 +26,9 @@ use crate::wake_timer::WakeTimer;
 const BYTES_PER_OPERATION: usize = 16 << 10;
 /// The operations that a turn always does itself. Frames that another thread reads wait for the next turn.
 const INLINE_OPERATION_COUNT: usize = 16;
-/// Waking a thread costs about four operations, so each one gets at least this many.
+/// The operations that take as long as waking a thread.
+const WAKE_OPERATION_COUNT: usize = 4;
+/// The least operations for which a thread is woken, unless it is the first of a busy caller.
 const OPERATIONS_PER_THREAD: usize = 24;
 
 /// What other tasks and threads have asked of a poller.
@@ -135,6 +137,7 @@ pub struct Poller {
     timer: WakeTimer,
     threads: LinkThreads,
     thread_limit: usize,
+    is_caller_busy: bool,
     /// Empty between calls.
     peers: Vec<NodeId>,
     /// Between calls, the peers with frames for [`Self::flush_frames`].
@@ -151,6 +154,7 @@ impl Poller {
             timer,
             threads: LinkThreads::default(),
             thread_limit: 0,
+            is_caller_busy: false,
             peers: Vec::new(),
             due_peers: Vec::new(),
             turn_number: 0,
@@ -161,6 +165,12 @@ impl Poller {
     /// The caller never waits for them, and must call [`Self::flush_frames`] after it has sent frames.
     pub fn set_thread_limit(&mut self, thread_limit: usize) {
         self.thread_limit = thread_limit;
+    }
+
+    /// While `is_busy`, every turn that saves the caller time goes to those threads, and not only a large turn's excess.
+    /// That takes more CPU time in total, and received frames wait for the next turn.
+    pub fn set_caller_busy(&mut self, is_busy: bool) {
+        self.is_caller_busy = is_busy;
     }
 
     /// Is ready if [`Self::transfer_frames`] has work. The task must call this after its last use of the
@@ -252,8 +262,13 @@ impl Poller {
             usize::from(due.may_be_readable) + write_count
         }));
         let total_count: usize = operation_counts.iter().sum();
-        let thread_count =
-            total_count.saturating_sub(INLINE_OPERATION_COUNT) / OPERATIONS_PER_THREAD;
+        let (inline_limit, thread_count) =
+            if self.is_caller_busy && total_count > WAKE_OPERATION_COUNT {
+                (0, total_count.div_ceil(OPERATIONS_PER_THREAD))
+            } else {
+                let excess_count = total_count.saturating_sub(INLINE_OPERATION_COUNT);
+                (INLINE_OPERATION_COUNT, excess_count / OPERATIONS_PER_THREAD)
+            };
         let (mut operation_counts, mut inline_count) = (operation_counts.into_iter(), 0);
         let mut tasks = Vec::new();
         self.due_peers.retain(|due| {
@@ -264,8 +279,7 @@ impl Poller {
             if !polled.link.is_open() {
                 return polled.task_count == 0;
             }
-            let is_excess =
-                thread_count > 0 && operation_count > 0 && inline_count >= INLINE_OPERATION_COUNT;
+            let is_excess = thread_count > 0 && operation_count > 0 && inline_count >= inline_limit;
             if polled.task_count == 0 && !is_excess {
                 inline_count += operation_count;
                 return true;

@@ -68,6 +68,8 @@ struct AggregatorHost {
 }
 
 impl Host<AggregatorNode<DiskStore>> for AggregatorHost {
+    const SHEDS_WORK: bool = true;
+
     fn pass_inputs(
         &mut self,
         state: &mut AggregatorNode<DiskStore>,
