@@ -80,3 +80,39 @@ and the opening's margin is now learned from every opening.
 - Idle publishing takes 10% of all CPU time with 400 members, and 14% of the aggregators'. It is on its own thread, so it was left.
 - An aggregator's step thread is half busy in both workloads, with a flat profile: a third is the kernel. It still steps every 0.5 ms, and scans all members for each heartbeat.
 - A peer's false stall reports can make a coordinator cover one member, plus one in 32, within its hedge budget. Those members are still asked.
+
+## Feedback loops with 400 members
+
+The guess was that the step thread's work for each batch was the limit. It takes 0.3 cores at 2,000/s on one machine, with a flat profile. A log line at each batch showed instead that **queues cause work, which keeps
+them up**. After any pause, submissions miss their slots; each coordinator then sent three or four times as many batches, most with one query, and each cost every member a step. Batches started up to 370 covers.
+
+The simulator's `noisy-400-members` (scale 4) reproduces the runs on separate machines, which gave .97 verdicts and .62 complete. Each row is **one seed of 8 to 12 s** unless marked, so completeness varies by .03, and
+losses by a factor of two. The rows are cumulative. Their warm-up was 1 s, and about half of the last rows' losses precede the first slots.
+
+| variant | verdicts | complete |
+|---|---|---|
+| extra batches limited from a median delay of 8 ms | .959 | .60 |
+| a shared opening margin (on quiet machines: complete from .977 to .991) | .961 | .60 |
+| requests spread over time, farthest member first, 16 µs apart | .958 | .73 |
+| a phase for each member's pings, versions and inventories | .994 | .81 |
+| the same without the spreading | .993 | .69 |
+| extra batches limited from 12 ms (two seeds) | .983 | .79 |
+| the same without any limit (two seeds) | .846 | .71 |
+| slots of 20 ms instead of 14 (two seeds; one other) | .995; .987 | .80; .81 |
+| **at most 25 late covers in a batch** | .9935 | .87 |
+| not chosen: an opening margin of up to 42 ms instead of 32 | .9977 | .67 |
+
+- **Margins.** Half of the queries come from gateways with under six a second, which kept most of the default margin of 28 ms for a minute. Their openings took 4 ms beyond the links. Gateways with enough samples now report their
+  margin, and aggregators relay the median as the others' prior.
+- **Spreading.** A burst of 400 frames took a slow machine 10 ms, which the response timeout learned: 27 ms, against 20 now. Gaps of 32 and 48 µs were no better.
+- **Phases.** Publishing that starts at one moment stays in phase, and then filled the slowest interface once a second. Real clusters on one machine start over several seconds, and showed no such peak.
+  Phases for all members made two publishing tests miss their timeouts, and small consortia need none. One of the two shows a harmless gap: a holder's sibling refuses the last version of a stopped owner
+  if the owner's CA is retired in the second before that version is passed on.
+- **Closing.** An overdue query without k members in whole cohorts was closed again in every step, 50 times in one batch. It now waits 2 ms between attempts.
+
+Tried and dropped:
+
+| variant | result |
+|---|---|
+| a cover after half of the margin, where the cut-off is near | complete .82 against .77, for 19% more bytes and no more verdicts; no change on quiet machines |
+| closing 8 ms before the cut-off if only confirmations of covers are missing | .986 and .83 against .983 and .79 (two seeds). That is within the noise, and more words would go unconfirmed |

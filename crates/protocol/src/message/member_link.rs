@@ -62,6 +62,9 @@ pub enum MemberMessage {
     /// The Unix time in milliseconds that the sender's member has observed. `None` asks for
     /// [`AggregatorMessage::MembersTime`].
     ObservedTime(Option<u64>),
+    /// The time that the sender allows for hops 6 and 7 beyond their links, if it is from its own recent queries.
+    /// It accompanies each ping in a large consortium.
+    OpeningMargin(Option<u16>),
 }
 
 /// From an aggregator node to a member node.
@@ -94,6 +97,8 @@ pub enum AggregatorMessage {
     Fence(FenceReply),
     /// The median of the members' [`MemberMessage::ObservedTime`], or `None` if no member has one.
     MembersTime(Option<u64>),
+    /// Answers [`MemberMessage::OpeningMargin`] with the members' median, if several have reported one.
+    OpeningMargin(Option<u16>),
 }
 
 /// Why an aggregator refuses a request.
@@ -322,9 +327,11 @@ impl MemberMessage {
             ),
             Self::Fence(request) => validate_tags(&request.new_tags),
             Self::Submit(submit) => submit.validate(),
-            Self::Ping(_) | Self::BatchReply { .. } | Self::InvalidSum | Self::ObservedTime(_) => {
-                Ok(())
-            }
+            Self::Ping(_)
+            | Self::BatchReply { .. }
+            | Self::InvalidSum
+            | Self::ObservedTime(_)
+            | Self::OpeningMargin(_) => Ok(()),
         }
     }
 }
@@ -350,7 +357,10 @@ impl AggregatorMessage {
             ),
             Self::Fence(reply) => validate_tags(reply.tags.as_deref().unwrap_or_default()),
             Self::Batch(request) => request.validate(),
-            Self::Evaluated { .. } | Self::Rejected { .. } | Self::MembersTime(_) => Ok(()),
+            Self::Evaluated { .. }
+            | Self::Rejected { .. }
+            | Self::MembersTime(_)
+            | Self::OpeningMargin(_) => Ok(()),
         }
     }
 }

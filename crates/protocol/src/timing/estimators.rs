@@ -128,33 +128,62 @@ impl Margin {
 /// A time that about one sample in a thousand exceeds, from the smoothed mean and deviation.
 ///
 /// Unlike a [`Margin`], it follows a change within a few dozen samples, in both directions.
+/// A *prior* stands in for the samples that it lacks.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct UpperBound {
     mean: f64,
     deviation: f64,
+    prior: f64,
+    /// What the samples' weights lack to 1.
+    prior_weight: f64,
+    sampled_at: Micros,
 }
 
 impl UpperBound {
     const DEVIATION_FACTOR: f64 = 9.0;
     /// The weight of a new sample.
     const GAIN: f64 = 1.0 / 32.0;
+    /// The weight of the prior below which the bound counts as measured: after 22 samples.
+    const MAX_MEASURED_PRIOR_WEIGHT: f64 = 0.5;
 
-    pub fn new(initial: Micros) -> Self {
-        Self {
-            mean: initial as f64 / 3.0,
-            deviation: initial as f64 * 2.0 / 3.0 / Self::DEVIATION_FACTOR,
-        }
+    pub fn new(prior: Micros) -> Self {
+        let mut bound = Self {
+            mean: 0.0,
+            deviation: 0.0,
+            prior: 0.0,
+            prior_weight: 1.0,
+            sampled_at: 0,
+        };
+        bound.set_prior(prior);
+        bound
+    }
+
+    /// A third of `prior` counts as the mean.
+    pub fn set_prior(&mut self, prior: Micros) {
+        let prior = prior as f64;
+        let change = self.prior_weight * (prior - std::mem::replace(&mut self.prior, prior));
+        self.mean += change / 3.0;
+        self.deviation += change * 2.0 / 3.0 / Self::DEVIATION_FACTOR;
     }
 
     /// Takes `time`, which counts as at most [`MAX_MARGIN`].
-    pub fn add_sample(&mut self, time: Micros) {
+    pub fn add_sample(&mut self, time: Micros, now: Micros) {
         let error = time.min(MAX_MARGIN) as f64 - self.mean;
         self.mean += Self::GAIN * error;
         self.deviation += Self::GAIN * (error.abs() - self.deviation);
+        self.prior_weight *= 1.0 - Self::GAIN;
+        self.sampled_at = now;
     }
 
     pub fn get(&self) -> Micros {
         (self.mean + Self::DEVIATION_FACTOR * self.deviation) as Micros
+    }
+
+    /// Returns the bound without the prior, if there are enough samples, and a recent one.
+    pub fn get_measured(&self, now: Micros) -> Option<Micros> {
+        let sampled_part = self.get() as f64 - self.prior_weight * self.prior;
+        (self.prior_weight < Self::MAX_MEASURED_PRIOR_WEIGHT && now < self.sampled_at + SECOND)
+            .then(|| (sampled_part / (1.0 - self.prior_weight)) as Micros)
     }
 }
 
@@ -207,13 +236,29 @@ mod tests {
         let mut bound = UpperBound::new(28 * MILLISECOND);
         let mut add_samples = |times_ms: [u64; 2]| {
             for time_ms in times_ms.repeat(100) {
-                bound.add_sample(time_ms * MILLISECOND);
+                bound.add_sample(time_ms * MILLISECOND, 0);
             }
             bound.get() / MILLISECOND
         };
         assert_eq!(add_samples([4, 6]), 14);
         assert_eq!(add_samples([4, 14]), 54);
         assert_eq!(add_samples([4, 6]), 14);
+    }
+
+    #[test]
+    fn an_upper_bound_follows_its_prior_until_it_has_samples_and_never_reports_it_as_measured() {
+        let mut bound = UpperBound::new(28 * MILLISECOND);
+        bound.set_prior(15 * MILLISECOND);
+        let round = |time: Micros| (time + MILLISECOND / 2) / MILLISECOND;
+        assert_eq!(round(bound.get()), 15);
+        for _ in 0..22 {
+            assert_eq!(bound.get_measured(0), None);
+            bound.add_sample(5 * MILLISECOND, 0);
+        }
+        bound.set_prior(45 * MILLISECOND);
+        assert_eq!(round(bound.get()), 25);
+        assert_eq!(bound.get_measured(0).map(round), Some(5));
+        assert_eq!(bound.get_measured(SECOND), None);
     }
 
     #[test]

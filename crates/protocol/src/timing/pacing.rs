@@ -10,6 +10,8 @@ const LARGE_CONSORTIUM_SIZE: Micros = 80;
 
 /// The number of members up to which a slot has the configured length.
 const BASE_MEMBER_COUNT: f64 = 40.0;
+/// 400 members have slots of 2.5 times that length.
+const SLOT_LENGTH_EXPONENT: f64 = 0.4;
 /// The mean number of queries in a slot below which slots would save few batches.
 const MIN_QUERIES_PER_SLOT: u64 = 4;
 /// The percentage of the cores that other processes use, from which a node shares its machine with other nodes.
@@ -194,7 +196,7 @@ impl Pacing {
     /// queries should not wait for slots. `has_slots` says whether they do so now.
     ///
     /// The wait grows with the length, and the CPU time with its inverse, so the length grows with the members.
-    /// It follows only their fourth root, because more batches then need time for a cover.
+    /// It follows less than their square root, because more batches then need time for a cover.
     pub fn get_slot_length(
         &self,
         member_count: usize,
@@ -212,7 +214,8 @@ impl Pacing {
             .get_spare_time()
             .saturating_sub(SLOT_RESERVED_TIME)
             / 2;
-        let length = ((self.configured_interval as f64 * member_factor.powf(0.25)) as Micros)
+        let length = ((self.configured_interval as f64 * member_factor.powf(SLOT_LENGTH_EXPONENT))
+            as Micros)
             .min(affordable)
             .min(MAX_SLOT_LENGTH);
         (2 * length >= self.configured_interval

@@ -53,9 +53,14 @@ impl TokenBucket {
         self.balance -= amount;
     }
 
+    /// Returns whether the balance is positive.
+    pub fn has_tokens(&self) -> bool {
+        self.balance > 0.0
+    }
+
     /// Takes `amount` tokens if the balance is positive, and returns whether it was.
     pub fn try_spend(&mut self, amount: f64) -> bool {
-        let is_allowed = self.balance > 0.0;
+        let is_allowed = self.has_tokens();
         if is_allowed {
             self.spend(amount);
         }

@@ -114,6 +114,8 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
             absent_member_count: usize::from(member_count) / 20,
             ..base.clone().with_rate(rate)
         };
+        // Slots start within a second.
+        load.warm_up[0].duration = 2 * SECOND;
         // A member's only node stalls as often as a whole member does.
         load.delays.scoring.node_stall_fraction = 0.0;
         load
@@ -121,6 +123,8 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
     vec![
         ("200-members", with_members(&quiet, 200, 12_000.0)),
         ("400-members", with_members(&quiet, 400, 2_000.0)),
+        ("noisy-400-members", with_members(&noisy, 400, 2_000.0)),
+        ("noisy-1000-members", with_members(&noisy, 1_000, 2_000.0)),
         ("quiet", quiet),
         ("short-pauses", short_pauses),
         ("maintenance", maintenance),

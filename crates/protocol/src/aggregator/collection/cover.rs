@@ -252,7 +252,9 @@ impl CoverProgress {
                     holder.pending.clear();
                 }
                 holder.asked = Some(part);
-                holder.pending.push((node, now));
+                holder
+                    .pending
+                    .push((node, requests.get_send_time(holder.member)));
             }
             if !is_denied
                 && !group
