@@ -207,3 +207,22 @@ def test_lists_need_their_scopes(cluster, page):
         expected = {"query": "Not permitted", "read": "scopes"}[scope]
         expect(page.locator("#recent-reports")).to_contain_text(expected)
         page.get_by_role("button", name="Sign out").click()
+
+
+def test_outcome_of_a_flagged_query_is_recorded_and_replaced(cluster, page):
+    save_report(cluster.members[0][0], "peer", "peer@mail.net")
+    node = cluster.members[4][0]
+    query = {"identifiers": [{"type": "email", "value": "peer@mail.net"}], "require_complete": True}
+    wait_until(
+        lambda: (
+            node.send_request("POST", "/v1/verdicts", query).json().get("verdict") == "suspicious"
+        )
+    )
+    sign_in(page, node)
+    entry = page.locator("#flagged-queries .entry").first
+    statistics = page.locator("#statistics")
+    entry.get_by_role("button", name="False alarm").click()
+    expect(statistics).to_contain_text(re.compile(r"Confirmed hits\s*0\s*False alarms\s*1\s*100%"))
+    entry.get_by_role("button", name="Fraud").click()
+    entry.get_by_role("button", name='Replace with "Fraud"').click()
+    expect(statistics).to_contain_text(re.compile(r"Confirmed hits\s*1\s*False alarms\s*0\s*0%"))

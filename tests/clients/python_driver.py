@@ -3,11 +3,11 @@
 import json
 import sys
 from dataclasses import asdict
-from datetime import datetime
+from datetime import date, datetime
 from uuid import UUID
 
 import nilhaven
-from nilhaven import Identifier, LevelChange, Report, _failover
+from nilhaven import Identifier, LevelChange, OutcomeRecord, Report, _failover
 
 CONVERSIONS = {
     "identifiers": lambda items: [Identifier(**item) for item in items],
@@ -92,6 +92,14 @@ class PythonDriver:
             case "list_disputes" | "list_incoming_disputes":
                 disputes = getattr(client, operation)(**fields)
                 return [asdict(dispute, dict_factory=describe_fields) for dispute in disputes]
+            case "record_outcomes":
+                records = [OutcomeRecord(**convert_fields(item)) for item in fields["outcomes"]]
+                return client.record_outcomes(records)
+            case "get_false_alarms":
+                day = date.fromisoformat(fields["day"])
+                statistics = client.get_statistics(day, day)
+                total, rate = statistics.false_alarms, statistics.false_alarm_rate
+                return [total.count, total.amounts_minor["EUR"], round(100 * rate)]
             case "list_audit_actions":
                 return [entry.action for entry in client.read_audit_page(**fields).entries]
         raise NotImplementedError(operation)

@@ -106,6 +106,35 @@ def test_a_dispute_is_opened_decided_and_counted(driver, members):
     assert decided in driver.run_operation("list_incoming_disputes", pending=False)
 
 
+def test_outcomes_are_recorded_corrected_and_counted(driver, members):
+    connect_to_member(driver, members[2])
+    # Each language has a day of its own.
+    day_index = ["java", "python", "rust"].index(driver.language.lower())
+    timestamp = f"{day_index * 86_400_000:012x}"
+
+    def create_batch(outcomes, revision=1, currency="EUR"):
+        common = {"verdict": "suspicious", "amount_minor": 250, "currency": currency}
+        query_id_prefix = f"{timestamp[:8]}-{timestamp[8:]}-7000-8000-"
+        records = [
+            common
+            | {
+                "query_id": f"{query_id_prefix}{index:012}",
+                "outcome": outcome,
+                "revision": revision,
+            }
+            for index, outcome in enumerate(outcomes)
+        ]
+        return {"outcomes": records}
+
+    driver.expect_error("invalid_request", "record_outcomes", **create_batch(["fraud"], 1, "E"))
+    driver.run_operation("record_outcomes", **create_batch(["fraud"] * 3 + ["legitimate"]))
+    results = driver.run_operation("record_outcomes", **create_batch(["legitimate", "fraud"]))
+    assert results == ["conflict", "duplicate"]
+    driver.run_operation("record_outcomes", **create_batch(["legitimate"], revision=2))
+    day = f"1970-01-0{day_index + 1}"
+    assert driver.run_operation("get_false_alarms", day=day) == [2, 500, 50]
+
+
 def test_the_audit_log_is_filtered_by_caller_and_report(driver, members):
     connect_to_member(driver, members[2])
     report_id = f"audited {driver.language} 7/1+é&"

@@ -60,6 +60,8 @@ define_actions! {
     Approve = "approve";
     PruneAudit = "prune_audit";
     RestoreDisputes = "restore_disputes";
+    RecordOutcomes = "record_outcomes";
+    RestoreStatistics = "restore_statistics";
 }
 
 /// One request, as a node hands it to the store.

@@ -25,6 +25,7 @@ mod rescoring;
 mod revision;
 mod service_report;
 mod staging;
+mod statistics;
 mod status;
 mod time_range;
 mod token;
@@ -56,6 +57,7 @@ pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};
 pub use identifier::{
     Identifier, Role, check_identifier_count, normalize_identifier, normalize_identifiers,
 };
+pub use jiff::civil::Date;
 pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
 pub use nilhaven_manifest::Verdict;
 pub use problem::{FieldError, Problem, ProblemCode};
@@ -77,6 +79,10 @@ pub use service_report::{MemberService, Month, ServiceReport};
 pub use staging::{
     StagedBatchRequest, StagedBatchResponse, StagedCommitRequest, StagedCommitResponse,
     StagedPosition,
+};
+pub use statistics::{
+    OutcomeBatchRequest, OutcomeBatchResponse, OutcomeRecord, OutcomeTotal, PaymentOutcome,
+    Statistics, StatisticsPage, StatisticsRestore, StatisticsRow, VerdictCounts, get_query_day,
 };
 pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, StagedMember, Status, StoreState,

@@ -55,3 +55,9 @@ pub const MAX_RECENT_REPORTS: u64 = 10_000;
 pub const MAX_PAGE_FLAGGED_QUERIES: usize = 200;
 /// Most approvals of a member that have not expired.
 pub const MAX_APPROVALS: usize = 1000;
+/// The most outcomes in one request, and the most rows in a page of a backup's statistics.
+pub const MAX_BATCH_OUTCOMES: usize = 1000;
+/// The days that `GET /v1/statistics` covers without `from`.
+pub const DEFAULT_STATISTICS_DAYS: i32 = 30;
+/// A larger sum of amounts is given as this one, which every client's integers can hold.
+pub const MAX_AMOUNT_TOTAL: u64 = i64::MAX as u64;

@@ -204,29 +204,33 @@ impl ReportRequest {
             category: self.category,
             confirmed_at_ms,
             amount_minor: self.amount_minor,
-            currency: self.validate_currency()?,
+            currency: validate_currency(self.amount_minor, self.currency.as_deref())?,
             expires_at_ms,
             level: validate_level(self.level)?,
             revision: validate_revision(self.revision)?,
             victims: Vec::new(),
         })
     }
+}
 
-    fn validate_currency(&self) -> Result<Option<String>, FieldError> {
-        match (self.amount_minor, self.currency.as_deref()) {
-            (None, None) => Ok(None),
-            (Some(_), None) => Err(FieldError::new("currency", "is required with amount_minor")),
-            (None, Some(_)) => Err(FieldError::new("amount_minor", "is required with currency")),
-            (Some(_), Some(code))
-                if code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_alphabetic()) =>
-            {
-                Ok(Some(code.to_ascii_uppercase()))
-            }
-            _ => Err(FieldError::new(
-                "currency",
-                "expected a three-letter ISO 4217 code",
-            )),
+/// Returns `currency` in upper case. It must be present exactly when `amount_minor` is.
+pub(crate) fn validate_currency(
+    amount_minor: Option<u64>,
+    currency: Option<&str>,
+) -> Result<Option<String>, FieldError> {
+    match (amount_minor, currency) {
+        (None, None) => Ok(None),
+        (Some(_), None) => Err(FieldError::new("currency", "is required with amount_minor")),
+        (None, Some(_)) => Err(FieldError::new("amount_minor", "is required with currency")),
+        (Some(_), Some(code))
+            if code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_alphabetic()) =>
+        {
+            Ok(Some(code.to_ascii_uppercase()))
         }
+        _ => Err(FieldError::new(
+            "currency",
+            "expected a three-letter ISO 4217 code",
+        )),
     }
 }
 

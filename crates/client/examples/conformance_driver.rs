@@ -110,6 +110,18 @@ async fn run_operation(
             let page = client.list_incoming_disputes(None, fields["pending"] == true);
             json!(page.await?.disputes)
         }
+        "record_outcomes" => json!(
+            client
+                .record_outcomes(&parse_value(&json!({"outcomes": fields["outcomes"]})))
+                .await?
+        ),
+        "get_false_alarms" => {
+            let day = Some(parse_value(&fields["day"]));
+            let statistics = client.get_statistics(day, day).await?;
+            let percentage = (100.0 * statistics.false_alarm_rate.unwrap()).round() as u64;
+            let total = statistics.false_alarms;
+            json!([total.count, total.amounts_minor["EUR"], percentage])
+        }
         "decide_dispute" => {
             let (id, decision) = (
                 fields["id"].as_str().unwrap(),

@@ -32,6 +32,7 @@ pub mod failover;
 mod node;
 mod request;
 mod staging;
+mod statistics;
 
 pub use client::Client;
 pub use config::{ClientConfig, ConfigError, DEFAULT_PROBE_DELAY, RetryPolicy};

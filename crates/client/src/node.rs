@@ -235,10 +235,7 @@ impl NodeClient {
             .map(|seconds| Duration::from_secs(seconds.into()));
         let body = response.bytes().await.map_err(convert_error)?;
         if status.is_success() {
-            if let Some(expected) = request.result_count
-                && !serde_json::from_slice::<nilhaven_api::ReportBatchResponse>(&body)
-                    .is_ok_and(|batch| batch.results.len() == expected)
-            {
+            if request.result_count.is_some() && count_results(&body) != request.result_count {
                 return Err(self.create_unexpected_response(status.as_u16()));
             }
             let status = status.as_u16();
@@ -290,5 +287,18 @@ impl Probe for NodeClient {
             Err(ClientError::UnexpectedResponse { status, .. }) => Some(status),
             Err(_) => None,
         }
+    }
+}
+
+/// Returns the number of results in `body`, if it is a node's answer to a batch.
+fn count_results(body: &[u8]) -> Option<usize> {
+    match serde_json::from_slice::<nilhaven_api::ReportBatchResponse>(body) {
+        Ok(batch) => Some(batch.results.len()),
+        Err(_) => Some(
+            serde_json::from_slice::<nilhaven_api::OutcomeBatchResponse>(body)
+                .ok()?
+                .results
+                .len(),
+        ),
     }
 }

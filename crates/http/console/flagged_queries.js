@@ -5,6 +5,7 @@ import { createElement, formatCount, formatTime, setChildren } from "./dom.js";
 import { createIdentifierText } from "./identifiers.js";
 import { addParameters, initializeListSection } from "./lists.js";
 import { createVerdictBadge, explainResult } from "./policy.js";
+import { createOutcomeActions } from "./statistics.js";
 
 const PAGE_SIZE = 10;
 
@@ -17,7 +18,7 @@ function createIdentifierResult({ identifier, result }) {
 function createQueryCard(query) {
   const heading = createElement("div", "actions", createElement("code", "", query.payment_id ?? query.query_id), createVerdictBadge(query.verdict));
   const time = createElement("p", "note", formatTime(query.created_at));
-  return createElement("article", "entry", heading, time, ...query.identifiers.map(createIdentifierResult));
+  return createElement("article", "entry", heading, time, ...query.identifiers.map(createIdentifierResult), createOutcomeActions(query));
 }
 
 async function fetchPage(after) {

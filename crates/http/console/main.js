@@ -13,6 +13,7 @@ import { initializeQueryForm } from "./query.js";
 import { initializeReportForm } from "./report_form.js";
 import { initializeRetractionDialog } from "./report_view.js";
 import { initializeReportLists } from "./reports.js";
+import { initializeStatistics } from "./statistics.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 3000;
@@ -140,6 +141,7 @@ async function initializeForms(manifestVersion) {
   initializeRetractionDialog();
   initializeDisputes(components.schemas);
   initializeFlaggedQueries();
+  initializeStatistics();
 }
 
 async function openConsole() {

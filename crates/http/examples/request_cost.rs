@@ -65,6 +65,8 @@ impl NodeBackend for FixedBackend {
 
 impl nilhaven_http::DisputeBackend for FixedBackend {}
 
+impl nilhaven_http::StatisticsBackend for FixedBackend {}
+
 impl MemberBackend for FixedBackend {
     fn get_unix_ms(&self) -> u64 {
         0

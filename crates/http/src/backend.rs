@@ -81,7 +81,7 @@ pub trait NodeBackend: Send + Sync + 'static {
 }
 
 /// A member node.
-pub trait MemberBackend: NodeBackend + crate::DisputeBackend {
+pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::StatisticsBackend {
     /// Returns the committee's Unix time, which becomes the timestamp of a new query ID.
     fn get_unix_ms(&self) -> u64;
 

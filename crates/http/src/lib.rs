@@ -26,8 +26,10 @@ mod response;
 mod routes;
 mod server;
 mod short_reads;
+mod statistics_backend;
 mod trace_context;
 mod traffic;
+mod verdict_counter;
 
 pub use backend::{
     AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, PurgeCursor,
@@ -43,3 +45,5 @@ pub use nilhaven_transport::certificates::TlsIdentity;
 pub use oidc::{OidcError, OidcVerifier};
 pub use query_threads::QueryThreadOptions;
 pub use server::{HttpServer, ServeError, ServerOptions, serve_aggregator, serve_member};
+pub use statistics_backend::StatisticsBackend;
+pub use verdict_counter::{PendingHit, VerdictCounter};

@@ -1,4 +1,4 @@
-//! Backups: all reports, retractions, disputes and API tokens of a member, in a versioned file with a checksum.
+//! Backups: all reports, retractions, disputes, statistics and API tokens of a member, in a versioned file with a checksum.
 //!
 //! A backup has identifiers, so it can be restored under any OPRF key. An encrypted one also has proofs
 //! of their tokens, with which its own member needs no OPRF.
@@ -8,9 +8,9 @@ use std::{io::Write, path::Path, pin::pin};
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    EncryptedDisputes, FieldError, HistoryState, LossAcceptanceRequest, ReportOutcome,
-    ReportRequest, ReportState, RetractionRestore, Rules, ServiceLevel, TokenRestoreReceipt,
-    ValidReport, check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
+    FieldError, HistoryState, LossAcceptanceRequest, ReportOutcome, ReportRequest, ReportState,
+    RetractionRestore, Rules, ServiceLevel, StatisticsRestore, TokenRestoreReceipt, ValidReport,
+    check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
     validate_report_id,
 };
 use nilhaven_client::Client;
@@ -245,6 +245,19 @@ async fn write_entries(
         write_json_line(&mut lines, &Entry::Disputes(disputes))?;
         page = client.back_up_disputes(&after).await?;
     }
+    let mut next_after = Some(String::new());
+    while let Some(after) = next_after {
+        let page = client.back_up_statistics(&after).await?;
+        next_after = page.next_after;
+        if !page.rows.is_empty() {
+            let restore = StatisticsRestore { rows: page.rows };
+            write_json_line(&mut lines, &Entry::Statistics(restore))?;
+            hasher.update(&lines);
+            body.write_lines(&lines, false)
+                .map_err(ImportError::Write)?;
+            lines.clear();
+        }
+    }
     hasher.update(&lines);
     let checksum = Entry::Blake3(hasher.finalize().to_hex().to_string());
     write_json_line(&mut lines, &checksum)?;
@@ -268,9 +281,13 @@ pub async fn restore_backup(
     let mut uploader = Uploader::connect(client, true).await?;
     let mut store = uploader.identify_store().await?;
     let files = source.into().open_files(&uploader.client, keys).await?;
-    let (mut entry_count, mut disputes) = (0, Vec::new());
+    let (mut entry_count, mut disputes, mut has_statistics) = (0, Vec::new(), false);
     for file in &files {
-        disputes = verify_backup(file, &mut entry_count)?;
+        BackupReader {
+            disputes,
+            has_statistics,
+            ..
+        } = verify_backup(file, &mut entry_count)?;
         uploader.select_token_proofs(file.token_proof_key.as_deref());
         if let Some(remaining_count) = uploader.remaining_identifiers
             && !uploader.uses_token_proofs
@@ -295,6 +312,9 @@ pub async fn restore_backup(
         }
         for disputes in &disputes {
             summary.disputes_skipped |= !uploader.client.restore_disputes(disputes).await?.restored;
+        }
+        if has_statistics {
+            restore_statistics(&uploader.client, &files[files.len() - 1], concurrency).await?;
         }
         let mut later = uploader.identify_store().await?;
         if later.is_behind && !store.is_behind {
@@ -385,16 +405,26 @@ async fn restore_entries(
     Ok(())
 }
 
-/// Adds the reports and retractions of `file` to `entry_count`, and returns its disputes.
-fn verify_backup(
+async fn restore_statistics(
+    client: &Client,
     file: &BackupFile,
-    entry_count: &mut u64,
-) -> Result<Vec<EncryptedDisputes>, ImportError> {
+    concurrency: usize,
+) -> Result<(), ImportError> {
+    let mut reader = BackupReader::open(file)?;
+    stream_batches(move || reader.read_statistics())
+        .try_for_each_concurrent(concurrency.max(1), async |restore| {
+            Ok(client.restore_statistics(&restore).await?)
+        })
+        .await
+}
+
+/// Adds the reports and retractions of `file` to `entry_count`, and returns its finished reader.
+fn verify_backup(file: &BackupFile, entry_count: &mut u64) -> Result<BackupReader, ImportError> {
     let mut reader = BackupReader::open(file)?;
     while let Some(lines) = reader.read_batch()? {
         *entry_count += lines.len() as u64;
     }
-    Ok(reader.disputes)
+    Ok(reader)
 }
 
 /// Returns the outcome of each report, and the number of retractions.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use jiff::Timestamp;
-use nilhaven_api::EncryptedDisputes;
+use nilhaven_api::{EncryptedDisputes, StatisticsRestore};
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::{DataKey, DataKeyId, StorageKeys};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub const BACKUP_VERSION: u32 = 3;
 pub(crate) const FORMAT_NAME: &str = "nilhaven-backup";
 /// Exceeds the largest page of disputes, which names 1,000 reports twice, in hexadecimal.
 const MAX_LINE_BYTES: u64 = 2 << 20;
+
+const STATISTICS_PREFIX: &[u8] = br#"{"statistics""#;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -54,6 +56,8 @@ pub(crate) enum Entry {
     Retracted(String),
     /// These lines follow all reports. A differential backup has all of them too.
     Disputes(EncryptedDisputes),
+    /// These lines follow the disputes. A differential backup has all of them too.
+    Statistics(StatisticsRestore),
     /// The last line: the hash of all preceding bytes, in hexadecimal.
     Blake3(String),
 }
@@ -147,6 +151,8 @@ pub(crate) struct BackupReader {
     pub token_line: Option<TokenLine>,
     /// Those that [`Self::read_batch`] has passed.
     pub disputes: Vec<EncryptedDisputes>,
+    /// Whether [`Self::read_batch`] has passed any statistics.
+    pub has_statistics: bool,
 }
 
 impl BackupReader {
@@ -162,6 +168,7 @@ impl BackupReader {
             is_finished: false,
             token_line: None,
             disputes: Vec::new(),
+            has_statistics: false,
         };
         reader.hasher.update(&bytes);
         if header.has_tokens || header.version == 2 {
@@ -198,6 +205,24 @@ impl BackupReader {
         }
     }
 
+    /// Returns the next line of statistics of a file whose checksum has been verified.
+    pub fn read_statistics(&mut self) -> Result<Option<StatisticsRestore>, ImportError> {
+        loop {
+            let bytes = self.read_line(MAX_LINE_BYTES)?;
+            if bytes.is_empty() {
+                return Ok(None);
+            } else if bytes.starts_with(STATISTICS_PREFIX) {
+                return match serde_json::from_slice(&bytes) {
+                    Ok(Entry::Statistics(restore)) => Ok(Some(restore)),
+                    _ => Err(create_damage_error(
+                        self.line,
+                        "expected rows of statistics",
+                    )),
+                };
+            }
+        }
+    }
+
     pub fn read_batch(&mut self) -> Result<Option<Vec<Line>>, ImportError> {
         let mut lines = Vec::new();
         while !self.is_finished && lines.len() < BATCH_IDENTIFIERS {
@@ -211,6 +236,8 @@ impl BackupReader {
                     && let Ok(Entry::Disputes(disputes)) = serde_json::from_slice(&bytes)
                 {
                     self.disputes.push(disputes);
+                } else if bytes.starts_with(STATISTICS_PREFIX) {
+                    self.has_statistics = true;
                 } else {
                     lines.push((self.line, bytes));
                 }

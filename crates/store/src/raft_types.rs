@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nilhaven_api::{Approval, AuditPosition, LevelChange, ScopeSet, TokenError};
+use nilhaven_api::{Approval, AuditPosition, LevelChange, ScopeSet, StatisticsRow, TokenError};
 use nilhaven_scoring::ScorerSettings;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
@@ -187,6 +187,7 @@ pub(crate) enum Operation {
     PruneAudit(AuditPosition),
     SetApproval(Approval),
     ApplyReportAge(MaxReportAge),
+    MergeStatistics(StatisticsRow),
 }
 
 impl Operation {
@@ -220,4 +221,5 @@ pub(crate) enum Outcome {
     },
     ChangeApiToken(Result<ScopeSet, TokenError>),
     Dispute(DisputeOutcome),
+    Statistics(SaveOutcome),
 }

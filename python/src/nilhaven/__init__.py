@@ -26,6 +26,7 @@ from ._models import (
     VerdictResponse,
 )
 from ._query_id import create_query_id
+from ._statistics import OutcomeRecord, OutcomeTotal, PaymentOutcome, Statistics
 
 __all__ = [
     "AsyncClient",
@@ -43,6 +44,9 @@ __all__ = [
     "IncomingDispute",
     "LevelChange",
     "NilhavenError",
+    "OutcomeRecord",
+    "OutcomeTotal",
+    "PaymentOutcome",
     "ProblemError",
     "Refusal",
     "RefusalCause",
@@ -54,6 +58,7 @@ __all__ = [
     "SavedReport",
     "Scope",
     "SkippedIdentifier",
+    "Statistics",
     "TokenInfo",
     "UnavailableError",
     "UnexpectedResponseError",

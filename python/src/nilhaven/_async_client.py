@@ -5,7 +5,7 @@ import re
 import secrets
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import replace
-from datetime import datetime
+from datetime import date, datetime
 from functools import partial
 from operator import itemgetter
 from typing import Literal, TypeVar
@@ -42,6 +42,13 @@ from ._models import (
     encode_time,
 )
 from ._query_id import create_query_id
+from ._statistics import (
+    OutcomeRecord,
+    Statistics,
+    decode_outcome_results,
+    decode_statistics,
+    encode_outcome_record,
+)
 from ._transport import Request, Transport, check_url, create_authorization, create_tls_context
 
 T = TypeVar("T")
@@ -279,6 +286,21 @@ class AsyncClient:
         path = f"/v1/incoming-disputes/{encode_path_segment('id', id)}/decision"
         body = {"decision": decision}
         return await self._execute(Request("PUT", path, decode_incoming_dispute, body))
+
+    async def record_outcomes(self, records: Sequence[OutcomeRecord]) -> list[ReportOutcome]:
+        """Record what up to 1,000 queried payments turned out to be, and return each effect."""
+        body = {"outcomes": [encode_outcome_record(record) for record in records]}
+        decode = partial(decode_outcome_results, len(body["outcomes"]))
+        return await self._execute(Request("POST", "/v1/outcomes", decode, body))
+
+    async def get_statistics(
+        self, from_date: date | None = None, to_date: date | None = None
+    ) -> Statistics:
+        """Return the statistics of a range of UTC days; by default, of the last 30."""
+        dates = {"from": from_date, "to": to_date}
+        parameters = {name: day.isoformat() for name, day in dates.items() if day}
+        path = f"/v1/statistics?{urlencode(parameters)}"
+        return await self._execute(Request("GET", path, decode_statistics))
 
     async def purge_reports(self, expired_before: datetime) -> int:
         """Retract the expired reports whose `expires_at` is before `expired_before`.

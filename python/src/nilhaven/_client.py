@@ -204,6 +204,8 @@ class Client:
     list_disputes = make_blocking(AsyncClient.list_disputes)
     list_incoming_disputes = make_blocking(AsyncClient.list_incoming_disputes)
     decide_dispute = make_blocking(AsyncClient.decide_dispute)
+    record_outcomes = make_blocking(AsyncClient.record_outcomes)
+    get_statistics = make_blocking(AsyncClient.get_statistics)
     purge_reports = make_blocking(AsyncClient.purge_reports)
     request_compaction = make_blocking(AsyncClient.request_compaction)
     create_token = make_blocking(AsyncClient.create_token)

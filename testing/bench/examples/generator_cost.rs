@@ -44,6 +44,8 @@ impl NodeBackend for DelayBackend {
 
 impl nilhaven_http::DisputeBackend for DelayBackend {}
 
+impl nilhaven_http::StatisticsBackend for DelayBackend {}
+
 impl MemberBackend for DelayBackend {
     fn get_unix_ms(&self) -> u64 {
         jiff::Timestamp::now().as_millisecond() as u64

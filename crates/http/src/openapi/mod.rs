@@ -12,6 +12,7 @@ mod paths;
 mod schemas;
 mod service_report;
 mod staging;
+mod statistics;
 
 use nilhaven_api::NodeRole;
 use serde_json::{Value, json};

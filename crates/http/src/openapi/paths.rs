@@ -131,6 +131,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
             super::diagnosis::build_paths(),
             super::disputes::build_paths(),
             super::staging::build_paths(),
+            super::statistics::build_paths(),
             build_node_paths(),
         ]),
         NodeRole::Aggregator => merge_objects([build_aggregator_paths(), build_node_paths()]),

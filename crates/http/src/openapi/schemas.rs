@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::amendments::{describe_level, describe_revision};
 use super::{merge_objects, reference_schema};
 
-const UUID_V7_PATTERN: &str =
+pub(super) const UUID_V7_PATTERN: &str =
     "^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[89abAB][0-9a-fA-F]{3}-[0-9a-fA-F]{12}$";
 
 pub(super) fn build_schemas() -> Value {
@@ -33,6 +33,7 @@ pub(super) fn build_schemas() -> Value {
         super::disputes::build_schemas(),
         super::service_report::build_schemas(),
         super::staging::build_schemas(),
+        super::statistics::build_schemas(),
         build_status_schemas(),
         build_admin_schemas(),
     ]);

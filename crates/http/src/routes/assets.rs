@@ -55,6 +55,7 @@ const CONSOLE_FILES: &[(&str, &str, &str)] = &[
     embed_file!("report_form.js", JAVASCRIPT),
     embed_file!("report_view.js", JAVASCRIPT),
     embed_file!("reports.js", JAVASCRIPT),
+    embed_file!("statistics.js", JAVASCRIPT),
 ];
 
 /// Returns the number of decimal places of each ISO 4217 currency, by its alphabetic code.

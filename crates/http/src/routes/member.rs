@@ -16,7 +16,7 @@ use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
     Request, Router, approvals, audit, backup_keys, dispute_backup, erasure, explanations, history,
-    manifest_approval, parse_parameters, reject_method, rescoring, tokens,
+    manifest_approval, parse_parameters, reject_method, rescoring, statistics, tokens,
 };
 use crate::background::join_handler;
 use crate::query_threads::QueryThreads;
@@ -78,6 +78,9 @@ impl<B: MemberBackend> MemberRouter<B> {
             return route
                 .answer_request(&*self.backend, authorizer, request)
                 .await;
+        }
+        if statistics::has_route(path) {
+            return statistics::answer_request(&*self.backend, authorizer, request).await;
         }
         if let Some(query_id) = path.strip_prefix("/v1/queries/") {
             if request.method() != Method::GET {

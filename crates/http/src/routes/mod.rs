@@ -21,6 +21,7 @@ mod reason;
 mod report_state;
 mod reports;
 mod rescoring;
+mod statistics;
 mod tokens;
 mod verdicts;
 

@@ -62,11 +62,16 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         let response = build_response(prepared.query_id, outcome, prepared.skipped);
         let http_response = create_json_response(&response);
         if let QueryResponse::Verdict(response) = response
-            && response.verdict != Verdict::Clear
             && !prepared.is_background
-            && let Some(log) = self.backend.get_flagged_log()
         {
-            log.record_query(body, response);
+            if let Some(counter) = self.backend.get_verdict_counter() {
+                counter.record_verdict(body, &response);
+            }
+            if response.verdict != Verdict::Clear
+                && let Some(log) = self.backend.get_flagged_log()
+            {
+                log.record_query(body, response);
+            }
         }
         Ok(http_response)
     }

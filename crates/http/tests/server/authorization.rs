@@ -24,6 +24,8 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/retraction-restores",
         "POST /v1/backup-keys",
         "POST /v1/dispute-backup",
+        "POST /v1/outcomes",
+        "POST /v1/statistics-backup",
         "POST /v1/compactions",
         "POST /v1/disputes",
         "PUT /v1/incoming-disputes/0/decision",

@@ -116,6 +116,8 @@ impl NodeBackend for MockBackend {
 
 impl nilhaven_http::DisputeBackend for MockBackend {}
 
+impl nilhaven_http::StatisticsBackend for MockBackend {}
+
 impl MemberBackend for MockBackend {
     fn get_unix_ms(&self) -> u64 {
         COMMITTEE_UNIX_MS

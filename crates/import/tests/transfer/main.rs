@@ -249,6 +249,10 @@ async fn start_member() -> (Client, SharedMember) {
             "/v1/dispute-backup",
             get(Json(nilhaven_api::DisputeBackupPage::default())),
         )
+        .route(
+            "/v1/statistics-backup",
+            get(Json(nilhaven_api::StatisticsPage::default())),
+        )
         .route("/v1/loss-acceptances", post(accept_loss))
         .route("/v1/report-state", get(get_report_state))
         .route("/v1/reports", get(list_reports))

@@ -30,6 +30,7 @@ mod report_amendment;
 mod rescore;
 mod screen;
 mod service_report;
+mod statistics;
 mod status;
 mod token;
 
@@ -67,6 +68,10 @@ pub enum Command {
     Report(report::ReportArgs),
     /// Dispute the flags on an identifier, or review the disputes about your reports.
     Dispute(dispute::DisputeArgs),
+    /// Record whether a payment that you queried has turned out to be fraud.
+    Outcome(statistics::OutcomeArgs),
+    /// Show your hit rate, your false alarms, and the hits that only other members supplied.
+    Statistics(statistics::StatisticsArgs),
     /// Remove retracted and purged reports from the files of a member's nodes now.
     Compact(compact::CompactArgs),
     /// Have a member's scoring service score every reported identifier again.
@@ -132,6 +137,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Explain(args) => explain::run_explain(args),
         Command::Report(args) => report::run_report(args),
         Command::Dispute(args) => dispute::run_dispute(args),
+        Command::Outcome(args) => statistics::run_outcome(args),
+        Command::Statistics(args) => statistics::run_statistics(args),
         Command::Compact(args) => compact::run_compact(args),
         Command::Rescore(args) => rescore::run_rescore(args),
         Command::Token(args) => token::run_token(args),

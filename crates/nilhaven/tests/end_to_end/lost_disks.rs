@@ -71,7 +71,7 @@ fn wait_for_cause(cluster: &TestCluster, cause: &str) {
 }
 
 /// Runs a command against the member. Returns its output, as an error if it fails.
-fn run_command(cluster: &TestCluster, arguments: &[&str]) -> Result<String, String> {
+pub fn run_command(cluster: &TestCluster, arguments: &[&str]) -> Result<String, String> {
     let mut command = build_command(arguments);
     command.arg("--url");
     command.arg(&cluster.file.find_node(NODES[0]).unwrap().url);
@@ -395,7 +395,7 @@ fn restore_on_mismatched_old_disks_fails_without_waiting_for_its_retries() {
     }
 }
 
-fn restore_onto_empty_disks(cluster: &TestCluster) {
+pub fn restore_onto_empty_disks(cluster: &TestCluster) {
     let directory = TestDirectory::create();
     let backup = directory.join("backup").display().to_string();
     run_command(cluster, &["backup", &backup]).unwrap();

@@ -35,6 +35,7 @@ mod service_report;
 mod sites;
 mod staged_import;
 mod stalled_output;
+mod statistics;
 mod status;
 mod storage_keys;
 mod store_growth;

@@ -26,6 +26,7 @@ mod reports;
 mod retokenization;
 mod staging;
 mod state_copy;
+mod statistics;
 mod token_backup;
 mod token_proofs;
 mod waiters;
@@ -73,7 +74,10 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         reloader.start(&server);
         tracing::info!(node = %config.node_id(), "member node started");
         shutdown.await;
-        let drain = async { tokio::join!(node.drain(), server.shutdown()) };
+        let drain = async {
+            tokio::join!(node.drain(), server.shutdown());
+            node.try_save_verdict_counts().await;
+        };
         node.standby.flush_during(drain).await;
         let log_record = node
             .driver

@@ -56,6 +56,7 @@ pub struct Node {
     pub allows_background_queries: bool,
     pub queries: Queries,
     pub flagged_log: nilhaven_http::FlaggedLog,
+    pub process_counts: super::statistics::ProcessCounts,
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
     pub chunk_scheduler: ChunkScheduler,
     pub query_runtime: tokio::runtime::Handle,
@@ -185,6 +186,7 @@ impl Node {
             allows_background_queries: config.allow_background_queries,
             queries,
             flagged_log: Default::default(),
+            process_counts: super::statistics::ProcessCounts::generate(),
             tokenizations: Arc::default(),
             chunk_scheduler: ChunkScheduler::default(),
             query_runtime: tokio::runtime::Handle::current(),
@@ -231,6 +233,7 @@ impl Node {
         node.connect_fence();
         node.start_dispute_tasks();
         tokio::spawn(Arc::clone(&node).follow_max_report_age());
+        nilhaven_http::spawn_in_background(Arc::clone(&node).save_verdict_counts_repeatedly());
         let explainer = Arc::clone(&node);
         node.store.set_trace_source(Arc::new(move |request| {
             let json = match request {

@@ -42,6 +42,7 @@ pub(crate) mod shards;
 pub(crate) mod snapshot;
 pub(crate) mod staging;
 pub(crate) mod state;
+pub(crate) mod statistics;
 mod tally;
 #[cfg(test)]
 mod tests;

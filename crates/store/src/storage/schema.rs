@@ -29,6 +29,7 @@
 //! | `w`, table, ID | see [`super::disputes`] |
 //! | `x` | which erasures await a compaction |
 //! | `y` | see [`super::recent`] |
+//! | `z` | see [`super::statistics`] |
 //! | 255, random bytes | not replicated; see [`super::batch_sequence`] |
 
 use std::borrow::Cow;

@@ -266,6 +266,9 @@ impl<'a> Transaction<'a> {
             Operation::ApplyReportAge(target) => self
                 .apply_report_age(*target)
                 .map(|()| Outcome::Applied(true)),
+            Operation::MergeStatistics(row) => {
+                self.merge_statistics_row(row).map(Outcome::Statistics)
+            }
             Operation::SetApproval(approval) => self.set_approval(approval).map(Outcome::Applied),
             Operation::ChangeApiToken(change) => {
                 Ok(Outcome::ChangeApiToken(self.change_api_token(*change)))

@@ -23,6 +23,8 @@ impl NodeBackend for Gateway {
 
 impl nilhaven_http::DisputeBackend for Gateway {}
 
+impl nilhaven_http::StatisticsBackend for Gateway {}
+
 impl MemberBackend for Gateway {
     fn get_unix_ms(&self) -> u64 {
         SystemTime::UNIX_EPOCH

@@ -15,6 +15,7 @@ mod recent;
 mod reference;
 mod report_age;
 mod service_floor;
+mod statistics;
 mod version_4;
 
 use std::io;

@@ -1,6 +1,7 @@
 package nilhaven.client;
 
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -281,6 +282,26 @@ public final class NilhavenClient implements AutoCloseable {
     /** See {@link #decideDispute}. */
     public CompletableFuture<IncomingDispute> decideDisputeAsync(String id, Decision decision) {
         return executeAsync(DisputeRequests.forDecision(id, decision));
+    }
+
+    /** Records what up to 1,000 queried payments have turned out to be, and returns the effect of each. */
+    public List<ReportOutcome> recordOutcomes(List<OutcomeRecord> records) {
+        return execute(StatisticsRequests.forOutcomes(records));
+    }
+
+    /** See {@link #recordOutcomes}. */
+    public CompletableFuture<List<ReportOutcome>> recordOutcomesAsync(List<OutcomeRecord> records) {
+        return executeAsync(StatisticsRequests.forOutcomes(records));
+    }
+
+    /** Returns the statistics of a range of UTC days. A null {@code to} is today; a null {@code from} gives 30 days. */
+    public Statistics getStatistics(LocalDate from, LocalDate to) {
+        return execute(StatisticsRequests.forStatistics(from, to));
+    }
+
+    /** See {@link #getStatistics}. */
+    public CompletableFuture<Statistics> getStatisticsAsync(LocalDate from, LocalDate to) {
+        return executeAsync(StatisticsRequests.forStatistics(from, to));
     }
 
     /**

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -66,6 +67,10 @@ public final class ConformanceDriver {
                     .toList();
             case "decide_dispute" -> describeIncomingDispute(
                     client.decideDispute(fields.getString("id"), fields.getEnum("decision", Decision.class)));
+            case "record_outcomes" -> client.recordOutcomes(
+                    fields.getList("outcomes", ConformanceDriver::parseOutcome));
+            case "get_false_alarms" -> describeFalseAlarms(client.getStatistics(
+                    LocalDate.parse(fields.getString("day")), LocalDate.parse(fields.getString("day"))));
             case "list_audit_actions" -> client
                     .listAuditEntries(0, fields.getString("caller"), fields.getString("report_id"))
                     .map(AuditEntry::action)
@@ -181,6 +186,21 @@ public final class ConformanceDriver {
 
     private static JsonObject describeReport(SavedReport saved) {
         return Requests.encodeReport(saved.report()).with("state", saved.state()).with("revision", saved.revision());
+    }
+
+    private static OutcomeRecord parseOutcome(JsonObject fields) {
+        return new OutcomeRecord(
+                        UUID.fromString(fields.getString("query_id")),
+                        fields.getEnum("verdict", Verdict.class),
+                        fields.getEnum("outcome", PaymentOutcome.class))
+                .withAmount(fields.get("amount_minor", Long.class), fields.getString("currency"))
+                .withRevision(fields.get("revision", Long.class));
+    }
+
+    private static List<Object> describeFalseAlarms(Statistics statistics) {
+        OutcomeTotal total = statistics.falseAlarms();
+        long percentage = Math.round(100 * statistics.falseAlarmRate());
+        return List.of(total.count(), total.amountsMinor().get("EUR"), percentage);
     }
 
     private static JsonObject describeDispute(Dispute dispute) {

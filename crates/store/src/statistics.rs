@@ -1,0 +1,105 @@
+//! The store's operations on verdict counts and on the outcomes of queries.
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use nilhaven_api::{NormalizedIdentifier, StatisticsRow, VerdictCounts};
+
+use crate::error::{StoreError, Unavailability};
+use crate::raft_types::{Operation, Outcome};
+use crate::recovery::history::{HistoryError, HistoryRequirement};
+use crate::report::{ReportState, SaveOutcome};
+use crate::storage::state::State;
+use crate::storage::statistics::OutcomeSums;
+use crate::store::Store;
+use crate::writer::commit_ungated_operation;
+
+/// The first report on an identifier is usually a live one.
+const SEARCH_PAGE_SIZE: usize = 4;
+
+impl Store {
+    /// Merges `rows` in order, with the durability of a save. Repeating the call is safe.
+    /// A store that is behind takes them only with `is_restore`.
+    pub async fn save_statistics_rows(
+        &self,
+        rows: Vec<StatisticsRow>,
+        is_restore: bool,
+    ) -> Result<Vec<SaveOutcome>, StoreError> {
+        let operations = rows.into_iter().map(Operation::MergeStatistics);
+        let outcomes = match self.check_history() {
+            Err(HistoryError::Behind) if is_restore => self.write_while_behind(operations).await?,
+            _ => {
+                (self
+                    .inner
+                    .live_writes
+                    .write(&self.inner.node, operations, true))
+                .await?
+            }
+        };
+        let convert_outcome = |outcome| match outcome {
+            Outcome::Statistics(outcome) => Ok(outcome),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        };
+        outcomes.into_iter().map(convert_outcome).collect()
+    }
+
+    /// Commits a row that its writer can repeat, without waiting for the aggregators.
+    pub async fn commit_statistics_row(&self, row: StatisticsRow) -> Result<(), StoreError> {
+        let commit = self.run_on_store_thread(|node| async move {
+            let operation = Operation::MergeStatistics(row);
+            commit_ungated_operation(&node, operation, HistoryRequirement::Current).await
+        });
+        Ok(commit.await.map(drop)?)
+    }
+
+    /// Adds up `unix_days`. The result reflects every write acknowledged before the call.
+    pub async fn read_statistics(
+        &self,
+        unix_days: RangeInclusive<u32>,
+    ) -> Result<(VerdictCounts, OutcomeSums), StoreError> {
+        self.read_records(move |state| state.read_statistics(unix_days))
+            .await
+    }
+
+    /// Returns the rows after the position `after`, and the next page's position.
+    pub async fn read_statistics_page(
+        &self,
+        after: Vec<u8>,
+    ) -> Result<(Vec<StatisticsRow>, Option<Vec<u8>>), StoreError> {
+        self.read_records(move |state| state.read_statistics_page(&after))
+            .await
+    }
+
+    /// Returns those of `identifiers` that a live report flags.
+    pub async fn select_flagged_identifiers(
+        &self,
+        identifiers: Vec<NormalizedIdentifier>,
+    ) -> Result<Vec<NormalizedIdentifier>, StoreError> {
+        self.read_records(move |state| {
+            let results = identifiers
+                .into_iter()
+                .map(|identifier| Ok(is_flagged(state, &identifier)?.then_some(identifier)));
+            results.filter_map(Result::transpose).collect()
+        })
+        .await
+    }
+}
+
+fn is_flagged(state: &State, identifier: &NormalizedIdentifier) -> io::Result<bool> {
+    let mut after = String::new();
+    loop {
+        let page = state.search_reports(identifier, &after, SEARCH_PAGE_SIZE)?;
+        let live_records = page
+            .iter()
+            .filter(|record| record.state == ReportState::Live);
+        let mut reports = live_records.flat_map(|record| &record.report);
+        // A search also finds the reports that name the identifier as a victim's.
+        if reports.any(|report| report.content.identifiers.contains(identifier)) {
+            return Ok(true);
+        }
+        match page.get(SEARCH_PAGE_SIZE - 1) {
+            Some(last) => after.clone_from(&last.report_id),
+            None => return Ok(false),
+        }
+    }
+}
