@@ -49,7 +49,7 @@ impl WriteCopies {
     }
 }
 
-/// Keeps the changes of reports and disputes that have succeeded. Each is safe to repeat at any later time.
+/// Keeps the changes of reports, disputes and statistics that have succeeded. Each is safe to repeat later.
 pub(crate) fn create_copy(
     log_id: LogId,
     operations: &[Operation],
@@ -66,6 +66,7 @@ pub(crate) fn create_copy(
             Outcome::Save(Created | Duplicate | Amended),
         )
         | (Operation::Retract { .. }, _)
+        | (_, Outcome::Statistics(Created | Duplicate | Amended))
         | (
             _,
             Outcome::Dispute(

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use nilhaven_api::StatisticsRow;
 use nilhaven_store::{HistoryError, Role, SaveOutcome, build_initial_state};
 
 use crate::harness::{
@@ -68,6 +69,11 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
     for report_id in ["report-1", "report-11"] {
         leader.retract_report(report_id).await.unwrap();
     }
+    let outcome = r#"{"query_id": "01943f2e-7c00-7abc-8def-0123456789ab", "verdict": "clear", "outcome": "fraud"}"#;
+    let rows = vec![StatisticsRow::Outcome(
+        serde_json::from_str(outcome).unwrap(),
+    )];
+    (leader.save_statistics_rows(rows.clone(), false).await).unwrap();
     group.witness.send_replace(leader.get_leader_witness());
 
     group.kill_all();
@@ -89,6 +95,8 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
     for (token_number, expected) in [(0, 1), (1, 0), (10, 1), (11, 0), (99, 0)] {
         group.wait_for_report_count(token_number, expected).await;
     }
+    let (saved_rows, _) = store.read_statistics_page(Vec::new()).await.unwrap();
+    assert_eq!(saved_rows, rows);
 }
 
 /// Starts `node` on a slow link. Once its transfer has reached the records, returns the ID of their data key.
