@@ -167,6 +167,7 @@ async def audit_cluster(recorder: Recorder, workload: Workload, concurrency: int
         for node in nodes:
             await export_reports(recorder, member, node)
         await check_audit_log(recorder, member)
+        await workload.outcomes.check_totals(member)
 
     finals = [item for item in history.exchanges if item.operation == "query" and item.is_final()]
     first_finals = {exchange.key: exchange for exchange in reversed(finals)}

@@ -25,6 +25,7 @@ from .history import (
     Exchange,
     suspend_content,
 )
+from .outcomes import Outcomes
 from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
 from .recorder import Recorder
 from .report_model import SAVED_OUTCOMES, VISIBILITY_S
@@ -40,6 +41,7 @@ REPORT_CASE_WEIGHTS = {
     **dict.fromkeys(["plain", "race", "conflict", "retract", "overtake", "batch", "amend"], 4),
     "stage": 1,
     "dispute": 1,
+    "outcome": 4,
 }
 
 Operation = Callable[[Node], Awaitable[Exchange]]
@@ -68,6 +70,7 @@ class Workload:
         self.subjects: list[str] = []
         self.pending_retractions: list[tuple[int, str]] = []
         self.disputes: list[Dispute] = []
+        self.outcomes = Outcomes(recorder, self._random)
         self.subjects_per_query = MAX_QUERY_IDENTIFIERS - len(self.probes)
         if self.subjects_per_query < 2:
             raise ValueError(f"member_count is {self._setup.member_count}, but the limit is 18")
@@ -260,6 +263,8 @@ class Workload:
             await self._run_amendment_case(member)
         elif case == "stage":
             await self._run_staging_case(member)
+        elif case == "outcome":
+            await self.outcomes.record_outcome(member, self.select_node(member))
         elif case == "dispute":
             await self._run_dispute_case(member)
         else:
