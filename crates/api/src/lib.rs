@@ -20,6 +20,7 @@ pub mod limits;
 mod problem;
 mod query;
 mod report;
+mod report_changes;
 mod report_state;
 mod rescoring;
 mod revision;
@@ -70,6 +71,7 @@ pub use report::{
     ReportReceipt, ReportRecord, ReportRequest, ReportSearchRequest, ReportState, UnknownCategory,
     ValidReport, validate_report_id,
 };
+pub use report_changes::{ChangeSummary, ReportChanges};
 pub use report_state::{DERIVED_ID_PREFIX, ReportStateResponse};
 pub use rescoring::{
     RescoringReceipt, RescoringRequest, ServiceLevel, ServiceLevelReceipt, ServiceLevelRestore,

@@ -84,6 +84,15 @@ impl Client {
             .await
     }
 
+    /// Returns the first reports that have changed after the position `after`, which may be empty.
+    pub async fn list_report_changes(
+        &self,
+        after: &str,
+    ) -> Result<nilhaven_api::ReportChanges, ClientError> {
+        let request = Request::new(Method::GET, "v1/report-changes");
+        self.execute(request.with_parameter("after", after)).await
+    }
+
     /// Returns the page of the member's encrypted disputes that follows `after`.
     pub async fn back_up_disputes(
         &self,

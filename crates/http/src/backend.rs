@@ -270,6 +270,16 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         async { Ok(false) }
     }
 
+    /// Returns the reports that may have changed after the position `after`. Any other text is a
+    /// position from which the store cannot continue.
+    fn list_changes(
+        &self,
+        _after: String,
+    ) -> impl Future<Output = Result<(nilhaven_api::ChangeSummary, Vec<SavedReport>), Unavailable>> + Send
+    {
+        async { Ok(Default::default()) }
+    }
+
     /// Returns the disputes that follow the position `after`, which is empty for the first page.
     fn back_up_disputes(
         &self,

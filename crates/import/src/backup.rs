@@ -6,9 +6,8 @@
 use std::{io::Write, path::Path, pin::pin};
 
 use futures::{StreamExt, TryStreamExt};
-use jiff::Timestamp;
 use nilhaven_api::{
-    FieldError, HistoryState, LossAcceptanceRequest, ReportOutcome, ReportRequest, ReportState,
+    FieldError, HistoryState, LossAcceptanceRequest, ReportOutcome, ReportRequest,
     RetractionRestore, Rules, ServiceLevel, StatisticsRestore, TokenRestoreReceipt, ValidReport,
     check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
     validate_report_id,
@@ -20,14 +19,12 @@ use serde::Serialize;
 use crate::{
     AtomicFile, ImportError, OutcomeCounts,
     backup_base::BaseBackup,
-    backup_encryption::{BodyWriter, generate_backup_key},
-    backup_file::{
-        BACKUP_VERSION, BackupFile, BackupReader, Entry, FORMAT_NAME, Header, Line,
-        create_damage_error,
-    },
-    backup_levels::{BackupReport, restore_service_levels},
+    backup_file::{BackupFile, BackupReader, Entry, Line, create_damage_error},
+    backup_follow::open_followed_backups,
+    backup_levels::restore_service_levels,
     backup_replacement::PreviousBackup,
     backup_tokens::TokenLine,
+    backup_writer::{BackupWriter, create_header, fetch_dispute_lines, list_entries},
     export::stream_pages,
     output::write_json_line,
     restore_budget::check_import_budget,
@@ -69,7 +66,7 @@ impl From<BackupEncryption> for BackupOptions<'_> {
 /// The files of a restore.
 #[derive(Clone, Copy, Debug)]
 pub struct BackupSource<'a> {
-    /// The backup.
+    /// The backup, or the directory of [`crate::follow_backup`].
     pub path: &'a Path,
     /// The full backup against which that was written, if it is differential.
     pub base: Option<&'a Path>,
@@ -91,6 +88,9 @@ impl BackupSource<'_> {
         client: &Client,
         keys: Option<&StorageKeys>,
     ) -> Result<Vec<BackupFile>, ImportError> {
+        if self.path.is_dir() && self.base.is_none() {
+            return open_followed_backups(client, self.path, keys).await;
+        }
         let file = BackupFile::open(client, self.path, keys).await?;
         let Some(base_path) = self.base else {
             return file
@@ -151,7 +151,7 @@ pub async fn create_backup(
     if options.base.is_some() && previous.as_ref().is_some_and(|previous| previous.is_full) {
         return Err(ImportError::DestinationIsFull(path.to_owned()));
     }
-    let summary = write_entries(client, &mut file, options, previous, on_progress).await?;
+    let summary = write_entries(client, &mut file, options, previous, None, on_progress).await?;
     file.commit()?;
     Ok(summary)
 }
@@ -163,16 +163,17 @@ pub async fn write_backup(
     options: impl Into<BackupOptions<'_>>,
     on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
-    let summary = write_entries(client, output, options.into(), None, on_progress).await?;
+    let summary = write_entries(client, output, options.into(), None, None, on_progress).await?;
     output.flush().map_err(ImportError::Write)?;
     Ok(summary)
 }
 
-async fn write_entries(
+pub(crate) async fn write_entries(
     client: &Client,
     output: &mut impl Write,
     BackupOptions { encryption, base }: BackupOptions<'_>,
     previous: Option<PreviousBackup>,
+    position: Option<String>,
     mut on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
     let (mut earlier_backups, mut base_backup) = (Vec::from_iter(previous), None);
@@ -183,49 +184,19 @@ async fn write_entries(
     }
     let has_token_proofs = encryption == BackupEncryption::StorageKey;
     let mut pages = pin!(stream_pages(client, has_token_proofs).await?);
-    let token_proof_key = client.get_status().await?.node.token_proof_key;
     let token_line = Some(TokenLine::fetch(client).await?).filter(TokenLine::has_named_tokens);
-    let (key_id, key) = match encryption {
-        BackupEncryption::StorageKey => Some(generate_backup_key(client).await?).unzip(),
-        BackupEncryption::Plaintext => (None, None),
-    };
-    let mut summary = BackupSummary::default();
-    let mut hasher = blake3::Hasher::new();
-    let mut lines = Vec::new();
-    let header = Header {
-        format: FORMAT_NAME.to_owned(),
-        version: BACKUP_VERSION,
-        has_tokens: token_line.is_some(),
-        created_at: Some(Timestamp::now()),
-        key_id,
-        base_id: base_backup.as_ref().map(|base| base.id.clone()),
-        token_proof_key: token_proof_key.filter(|_| has_token_proofs),
-    };
-    write_json_line(&mut lines, &header)?;
-    hasher.update(&lines);
-    let mut body = BodyWriter::start(output, &lines, key.as_ref()).map_err(ImportError::Write)?;
-    lines.clear();
-    if let Some(token_line) = token_line {
-        write_json_line(&mut lines, &token_line)?;
-    }
+    let (mut header, key) = create_header(client, encryption).await?;
+    (header.base_id, header.position) =
+        (base_backup.as_ref().map(|base| base.id.clone()), position);
+    let mut writer = BackupWriter::start(output, header, key.as_ref(), token_line.as_ref())?;
+    let (mut summary, mut lines) = (BackupSummary::default(), Vec::new());
     while let Some(page) = pages.try_next().await? {
         (earlier_backups.iter_mut()).try_for_each(|earlier| earlier.check_page(&page))?;
         let base_lines = (base_backup.as_mut())
             .map(|base| base.take_lines(page.next_after.as_deref()))
             .transpose()?
             .unwrap_or_default();
-        let proofs = page
-            .token_proofs
-            .into_iter()
-            .chain(std::iter::repeat(String::new()));
-        let entries =
-            (page.reports.into_iter().zip(proofs)).map(|(record, proof)| match record.state {
-                ReportState::Live | ReportState::Expired => {
-                    Entry::Report(Box::new(BackupReport::new(record, proof)))
-                }
-                ReportState::Retracted => Entry::Retracted(record.report.report_id),
-            });
-        for entry in entries.chain(page.retracted_ids.into_iter().map(Entry::Retracted)) {
+        for entry in list_entries(page) {
             let start = lines.len();
             write_json_line(&mut lines, &entry)?;
             match entry {
@@ -234,17 +205,11 @@ async fn write_entries(
                 _ => summary.retractions += 1,
             }
         }
-        hasher.update(&lines);
-        body.write_lines(&lines, false)
-            .map_err(ImportError::Write)?;
+        writer.write_lines(&lines)?;
         lines.clear();
         on_progress(summary.reports + summary.retractions);
     }
-    let mut page = client.back_up_disputes("").await?;
-    while let Some((disputes, after)) = page.disputes.zip(page.next_after) {
-        write_json_line(&mut lines, &Entry::Disputes(disputes))?;
-        page = client.back_up_disputes(&after).await?;
-    }
+    writer.write_lines(&fetch_dispute_lines(client).await?)?;
     let mut next_after = Some(String::new());
     while let Some(after) = next_after {
         let page = client.back_up_statistics(&after).await?;
@@ -252,16 +217,11 @@ async fn write_entries(
         if !page.rows.is_empty() {
             let restore = StatisticsRestore { rows: page.rows };
             write_json_line(&mut lines, &Entry::Statistics(restore))?;
-            hasher.update(&lines);
-            body.write_lines(&lines, false)
-                .map_err(ImportError::Write)?;
+            writer.write_lines(&lines)?;
             lines.clear();
         }
     }
-    hasher.update(&lines);
-    let checksum = Entry::Blake3(hasher.finalize().to_hex().to_string());
-    write_json_line(&mut lines, &checksum)?;
-    body.write_lines(&lines, true).map_err(ImportError::Write)?;
+    writer.finish()?;
     Ok(summary)
 }
 
@@ -281,13 +241,18 @@ pub async fn restore_backup(
     let mut uploader = Uploader::connect(client, true).await?;
     let mut store = uploader.identify_store().await?;
     let files = source.into().open_files(&uploader.client, keys).await?;
-    let (mut entry_count, mut disputes, mut has_statistics) = (0, Vec::new(), false);
+    let (mut entry_count, mut disputes, mut token_line) = (0, Vec::new(), None);
+    let mut statistics_file = None;
     for file in &files {
-        BackupReader {
-            disputes,
-            has_statistics,
-            ..
-        } = verify_backup(file, &mut entry_count)?;
+        // A file has all tokens or none, and likewise the disputes and the statistics.
+        let reader = verify_backup(file, &mut entry_count)?;
+        token_line = reader.token_line.or(token_line);
+        if !reader.disputes.is_empty() {
+            disputes = reader.disputes;
+        }
+        if reader.has_statistics {
+            statistics_file = Some(file);
+        }
         uploader.select_token_proofs(file.token_proof_key.as_deref());
         if let Some(remaining_count) = uploader.remaining_identifiers
             && !uploader.uses_token_proofs
@@ -296,7 +261,6 @@ pub async fn restore_backup(
         }
     }
     for _ in 0..MAX_RESTORE_ATTEMPTS {
-        let token_line = BackupReader::open(&files[files.len() - 1])?.token_line;
         if let Some(token_line) = &token_line {
             token_line.restore_named_tokens(&uploader.client).await?;
         }
@@ -313,8 +277,8 @@ pub async fn restore_backup(
         for disputes in &disputes {
             summary.disputes_skipped |= !uploader.client.restore_disputes(disputes).await?.restored;
         }
-        if has_statistics {
-            restore_statistics(&uploader.client, &files[files.len() - 1], concurrency).await?;
+        if let Some(file) = statistics_file {
+            restore_statistics(&uploader.client, file, concurrency).await?;
         }
         let mut later = uploader.identify_store().await?;
         if later.is_behind && !store.is_behind {
@@ -339,7 +303,7 @@ pub async fn restore_backup(
             continue;
         }
         // This is the last request, because it can revoke the token of `client`.
-        if let Some(token_line) = token_line {
+        if let Some(token_line) = &token_line {
             let receipt = (token_line.restore_all_tokens(client).await)
                 .map_err(ImportError::RestoreUnfinished)?;
             summary.tokens = Some(receipt);

@@ -28,7 +28,7 @@ const MAX_LINE_BYTES: u64 = 2 << 20;
 
 const STATISTICS_PREFIX: &[u8] = br#"{"statistics""#;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub format: String,
     pub version: u32,
@@ -45,6 +45,9 @@ pub(crate) struct Header {
     /// The [`BackupFile::id`] of the full backup whose lines this one omits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base_id: Option<String>,
+    /// In the directory of `backup --follow`, the position up to which the files so far have every change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub position: Option<String>,
 }
 
 /// A line after the header.
@@ -98,6 +101,7 @@ pub(crate) struct BackupFile {
     /// The hash of the header, which has the time of the backup and its random key ID.
     pub id: String,
     pub base_id: Option<String>,
+    pub position: Option<String>,
     pub token_proof_key: Option<String>,
     key: Option<DataKey>,
 }
@@ -120,6 +124,7 @@ impl BackupFile {
             path,
             id: blake3::hash(&bytes).to_hex().to_string(),
             base_id: header.base_id,
+            position: header.position,
             token_proof_key: header.token_proof_key,
             key,
         })

@@ -107,6 +107,12 @@ pub enum ImportError {
     BaseMissing,
     #[error("{} is not the base of this backup; nothing was restored", .0.display())]
     WrongBase(PathBuf),
+    #[error("{} is missing; a directory of `nilhaven backup --follow` needs every file from the first", .0.display())]
+    FollowedBackupMissing(PathBuf),
+    #[error("{} does not continue the first backup of its directory; nothing was restored", .0.display())]
+    ForeignFollowedBackup(PathBuf),
+    #[error("cannot lock {}; another `nilhaven backup --follow` may be writing it", .0.display())]
+    FollowerRunning(PathBuf),
     #[error("the node returned a malformed backup key")]
     MalformedBackupKey,
     #[error("the backup is damaged at line {line}: {cause}")]

@@ -8,9 +8,11 @@ mod backup;
 mod backup_base;
 mod backup_encryption;
 mod backup_file;
+mod backup_follow;
 mod backup_levels;
 mod backup_replacement;
 mod backup_tokens;
+mod backup_writer;
 mod checkpoint;
 mod error;
 mod export;
@@ -31,6 +33,7 @@ pub use backup::{
     restore_backup, write_backup,
 };
 pub use backup_file::BACKUP_VERSION;
+pub use backup_follow::{FollowEvent, follow_backup};
 pub use error::ImportError;
 pub use export::export_reports;
 pub use import::{ImportJob, ImportSummary, import_file};

@@ -11,6 +11,7 @@ extern crate self as nilhaven_store;
 
 mod api_tokens;
 mod audit;
+mod changes;
 mod clock;
 mod codec;
 mod compaction;
@@ -61,6 +62,7 @@ mod writer;
 pub use crate::storage::report_age::MaxReportAge;
 pub use api_tokens::table::TokenTable;
 pub use audit::AuditKey;
+pub use changes::ChangePage;
 pub use config::{StoreConfig, StoreOptions};
 pub use error::{Stale, StoreError, Unavailability};
 pub use fence::{FenceError, FenceTag, FenceWriter};

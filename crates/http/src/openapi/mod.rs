@@ -9,6 +9,7 @@ mod diagnosis;
 mod dispute_backup;
 mod disputes;
 mod paths;
+mod report_changes;
 mod schemas;
 mod service_report;
 mod staging;

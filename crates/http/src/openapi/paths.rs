@@ -124,6 +124,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
             build_report_paths(),
             super::amendments::build_paths(),
             super::backup_keys::build_paths(),
+            super::report_changes::build_paths(),
             super::dispute_backup::build_paths(),
             super::approvals::build_paths(),
             super::audit::build_paths(),

@@ -24,6 +24,7 @@ pub(super) fn build_schemas() -> Value {
         build_report_schemas(),
         super::amendments::build_schemas(),
         super::backup_keys::build_schemas(),
+        super::report_changes::build_schemas(),
         super::dispute_backup::build_schemas(),
         super::approvals::build_schemas(),
         super::audit::build_schemas(),

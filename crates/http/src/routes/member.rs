@@ -107,7 +107,11 @@ impl<B: MemberBackend> MemberRouter<B> {
                 super::flagged_queries::list_flagged_queries(&*self.backend, caller, request.uri())
                     .await
             }
-            (_, "/v1/flagged-queries", _) => Ok(reject_method("GET, HEAD")),
+            (&Method::GET, "/v1/report-changes", _) => {
+                let caller = authorize(Access::Read(Scope::Admin)).await?;
+                self.reports.list_changes(caller, request.uri()).await
+            }
+            (_, "/v1/flagged-queries" | "/v1/report-changes", _) => Ok(reject_method("GET, HEAD")),
             (&Method::GET, "/v1/reports", _) => {
                 let caller = authorize(Access::Read(Scope::Admin)).await?;
                 self.reports.export_reports(caller, request.uri()).await

@@ -1,5 +1,6 @@
 //! The `/v1/reports` routes, `POST /v1/report-searches` and `POST /v1/retraction-restores`.
 
+mod changes;
 pub(super) mod recent;
 mod staging;
 

@@ -7,8 +7,8 @@ use anyhow::ensure;
 use nilhaven_client::api::TokenRestoreReceipt;
 use nilhaven_config::{FINGERPRINT_KEY_FILE, read_storage_keys};
 use nilhaven_import::{
-    BackupEncryption, BackupOptions, BackupSource, BackupSummary, create_backup, restore_backup,
-    write_backup,
+    BackupEncryption, BackupOptions, BackupSource, BackupSummary, FollowEvent, create_backup,
+    follow_backup, restore_backup, write_backup,
 };
 
 use super::accept_loss::NEW_HISTORY_MESSAGE;
@@ -24,6 +24,9 @@ pub struct BackupArgs {
     /// Write only what differs from this full backup. A restore needs both files.
     #[arg(long, value_name = "FULL")]
     base: Option<PathBuf>,
+    /// Treat FILE as a directory, and keep running: write a full backup there, and then the changes of each second.
+    #[arg(long, conflicts_with_all = ["base", "unverified", "json"])]
+    follow: bool,
     /// Write JSON Lines with readable identifiers, which any member can restore.
     #[arg(long)]
     plaintext: bool,
@@ -39,7 +42,7 @@ pub struct BackupArgs {
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// A file from `nilhaven backup`, or - for standard input.
+    /// A file or a directory from `nilhaven backup`, or - for standard input.
     file: PathBuf,
     /// The full backup against which FILE was written, if that is differential.
     #[arg(long, value_name = "FULL")]
@@ -55,12 +58,22 @@ pub struct RestoreArgs {
 
 pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     let client = (args.connection.create_client()?).with_unverified_export(args.unverified);
-    let progress = create_progress_bar("{spinner} {human_pos} reports");
-    let on_progress = move |count| progress.set_position(count);
     let encryption = match args.plaintext {
         true => BackupEncryption::Plaintext,
         false => BackupEncryption::StorageKey,
     };
+    if args.follow {
+        ensure!(
+            !is_standard_output(&args.file),
+            "--follow needs a directory, not standard output"
+        );
+        let Err(error) = block_on(async {
+            Ok(follow_backup(&client, &args.file, encryption, create_event_printer()).await?)
+        });
+        return Err(error);
+    }
+    let progress = create_progress_bar("{spinner} {human_pos} reports");
+    let on_progress = move |count| progress.set_position(count);
     let base = args.base.as_deref();
     let options = BackupOptions { encryption, base };
     if is_standard_output(&args.file) {
@@ -81,6 +94,24 @@ pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
         &summary,
         &format_summary(&summary, args.file.display()),
     )
+}
+
+/// Prints each event that differs from the previous one to standard error.
+fn create_event_printer() -> impl FnMut(FollowEvent) {
+    let mut previous_line = String::new();
+    move |event| {
+        let line = match event {
+            FollowEvent::CaughtUp(path, summary) => format_summary(&summary, path.display()),
+            FollowEvent::Current => "the backup is current, and follows the changes".to_owned(),
+            FollowEvent::Retrying(error) => {
+                format!("the backup is falling behind; will retry: {error}")
+            }
+        };
+        if line != previous_line {
+            eprintln!("{line}");
+            previous_line = line;
+        }
+    }
 }
 
 fn format_summary(summary: &BackupSummary, destination: impl std::fmt::Display) -> String {

@@ -12,9 +12,9 @@ use crate::harness::{
     wait_until,
 };
 
-const MEMBER: &str = "m01";
-const NODES: [&str; 3] = ["m01-0", "m01-1", "m01-2"];
-const BEHIND: &str = "the report store is behind";
+pub const MEMBER: &str = "m01";
+pub const NODES: [&str; 3] = ["m01-0", "m01-1", "m01-2"];
+pub const BEHIND: &str = "the report store is behind";
 
 fn list_nodes(cluster: &TestCluster) -> &'static [&'static str] {
     &NODES[..cluster.file.members[1].nodes.len()]
@@ -57,7 +57,7 @@ fn return_real_directory(cluster: &TestCluster, node: &str) {
 
 /// Waits until the log, `/readyz` and the status of each node name `cause`.
 #[track_caller]
-fn wait_for_cause(cluster: &TestCluster, cause: &str) {
+pub fn wait_for_cause(cluster: &TestCluster, cause: &str) {
     for node in list_nodes(cluster) {
         cluster.wait_for_log(node, cause);
         wait_until(cause, || {

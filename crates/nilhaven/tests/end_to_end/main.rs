@@ -16,6 +16,7 @@ mod data_owner;
 mod diagnosis;
 mod disk_faults;
 mod disputes;
+mod following_backup;
 mod harness;
 mod http_settings;
 mod key_share;

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use crate::Network;
 use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
 use crate::member::dispute_backup::{decrypt_disputes, encrypt_disputes};
+use crate::member::report_changes::{parse_position, summarize_changes};
 use bytes::Bytes;
 use nilhaven_api::{
     AggregatorLink, AuditEvent, AuditPage, AuditPosition, AuditQuery, Caller, Credential,
@@ -401,6 +402,19 @@ impl MemberBackend for Node {
     ) -> Result<bool, ReportError> {
         self.select_write_path(true).await?;
         (self.store.restore_service_levels(levels).await).map_err(convert_write_error)
+    }
+
+    async fn list_changes(
+        &self,
+        after: String,
+    ) -> Result<(nilhaven_api::ChangeSummary, Vec<SavedReport>), Unavailable> {
+        self.check_history_for_read(false).await?;
+        let changes = self.store.read_change_page(parse_position(&after)).await;
+        let changes = changes.map_err(convert_read_error)?;
+        Ok((
+            summarize_changes(&changes),
+            self.convert_records(changes.records).await,
+        ))
     }
 
     async fn back_up_disputes(

@@ -22,6 +22,7 @@ mod query_log;
 mod query_queue;
 mod query_threads;
 mod report_age;
+mod report_changes;
 mod reports;
 mod retokenization;
 mod staging;

@@ -144,6 +144,19 @@ pub(crate) enum DisputeChange {
 }
 
 impl DisputeChange {
+    /// Returns the matched disputes whose reports it can change.
+    pub(crate) fn list_decided_disputes(&self) -> Vec<NoticeId> {
+        let get_id = |dispute: &SavedDispute| match dispute {
+            SavedDispute::Matched(dispute, _) => Some(dispute.receipt.notice.compute_id()),
+            SavedDispute::Own(_) => None,
+        };
+        match self {
+            Self::Decide { id, .. } => vec![*id],
+            Self::Restore(disputes) => disputes.iter().filter_map(get_id).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     pub(crate) fn estimate_bytes(&self) -> usize {
         encode(self).len()
     }

@@ -1,0 +1,107 @@
+//! Writes the lines of one backup file.
+
+use std::io::Write;
+
+use jiff::Timestamp;
+use nilhaven_api::{ReportPage, ReportState};
+use nilhaven_client::Client;
+use nilhaven_crypto::storage::DataKey;
+
+use crate::{
+    BackupEncryption, ImportError,
+    backup_encryption::{BodyWriter, generate_backup_key},
+    backup_file::{BACKUP_VERSION, Entry, FORMAT_NAME, Header},
+    backup_levels::BackupReport,
+    backup_tokens::TokenLine,
+    output::write_json_line,
+};
+
+/// Returns the header of a full backup without tokens, and a new key if it is encrypted.
+pub(crate) async fn create_header(
+    client: &Client,
+    encryption: BackupEncryption,
+) -> Result<(Header, Option<DataKey>), ImportError> {
+    let token_proof_key = client.get_status().await?.node.token_proof_key;
+    let (key_id, key) = match encryption {
+        BackupEncryption::StorageKey => Some(generate_backup_key(client).await?).unzip(),
+        BackupEncryption::Plaintext => (None, None),
+    };
+    let header = Header {
+        format: FORMAT_NAME.to_owned(),
+        version: BACKUP_VERSION,
+        has_tokens: false,
+        created_at: None,
+        token_proof_key: token_proof_key.filter(|_| key.is_some()),
+        key_id,
+        base_id: None,
+        position: None,
+    };
+    Ok((header, key))
+}
+
+/// Returns the reports and retractions of `page`.
+pub(crate) fn list_entries(page: ReportPage) -> impl Iterator<Item = Entry> {
+    let proofs = (page.token_proofs.into_iter()).chain(std::iter::repeat(String::new()));
+    let entries =
+        (page.reports.into_iter().zip(proofs)).map(|(record, proof)| match record.state {
+            ReportState::Live | ReportState::Expired => {
+                Entry::Report(Box::new(BackupReport::new(record, proof)))
+            }
+            ReportState::Retracted => Entry::Retracted(record.report.report_id),
+        });
+    entries.chain(page.retracted_ids.into_iter().map(Entry::Retracted))
+}
+
+pub(crate) async fn fetch_dispute_lines(client: &Client) -> Result<Vec<u8>, ImportError> {
+    let (mut lines, mut page) = (Vec::new(), client.back_up_disputes("").await?);
+    while let Some((disputes, after)) = page.disputes.zip(page.next_after) {
+        write_json_line(&mut lines, &Entry::Disputes(disputes))?;
+        page = client.back_up_disputes(&after).await?;
+    }
+    Ok(lines)
+}
+
+pub(crate) struct BackupWriter<W> {
+    body: BodyWriter<W>,
+    hasher: blake3::Hasher,
+}
+
+impl<W: Write> BackupWriter<W> {
+    /// Writes `header` with the present time, and `token_line`.
+    pub fn start(
+        output: W,
+        mut header: Header,
+        key: Option<&DataKey>,
+        token_line: Option<&TokenLine>,
+    ) -> Result<Self, ImportError> {
+        (header.created_at, header.has_tokens) = (Some(Timestamp::now()), token_line.is_some());
+        let mut line = Vec::new();
+        write_json_line(&mut line, &header)?;
+        let mut writer = Self {
+            body: BodyWriter::start(output, &line, key).map_err(ImportError::Write)?,
+            hasher: blake3::Hasher::new(),
+        };
+        writer.hasher.update(&line);
+        if let Some(token_line) = token_line {
+            line.clear();
+            write_json_line(&mut line, token_line)?;
+            writer.write_lines(&line)?;
+        }
+        Ok(writer)
+    }
+
+    pub fn write_lines(&mut self, lines: &[u8]) -> Result<(), ImportError> {
+        self.hasher.update(lines);
+        (self.body.write_lines(lines, false)).map_err(ImportError::Write)
+    }
+
+    /// Writes the checksum.
+    pub fn finish(mut self) -> Result<(), ImportError> {
+        let mut line = Vec::new();
+        write_json_line(
+            &mut line,
+            &Entry::Blake3(self.hasher.finalize().to_hex().to_string()),
+        )?;
+        (self.body.write_lines(&line, true)).map_err(ImportError::Write)
+    }
+}

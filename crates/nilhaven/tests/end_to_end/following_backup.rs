@@ -1,0 +1,141 @@
+//! `nilhaven backup --follow`.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Stdio};
+
+use serde_json::{Value, json};
+
+use crate::disputes::{open_dispute, wait_for_incoming};
+use crate::harness::{TestCluster, TestDirectory, build_command, build_report, wait_until};
+use crate::lost_disks::{BEHIND, MEMBER, NODES, run_command, wait_for_cause};
+
+/// Kills the command when it is dropped.
+struct Follower(Child);
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn start_follower(cluster: &TestCluster, directory: &str) -> Follower {
+    let mut command =
+        build_command(&["backup", directory, "--follow", "--member", MEMBER, "--dir"]);
+    command.arg(&cluster.processes.get_prepared().spec.directory);
+    Follower(command.stderr(Stdio::null()).spawn().unwrap())
+}
+
+/// Returns the position in the header of the last file.
+fn read_last_position(directory: &str) -> Option<String> {
+    let read_file =
+        |number| fs::read(Path::new(directory).join(format!("{number:08}.backup"))).ok();
+    let bytes = (1..).map_while(read_file).last()?;
+    let header: Value = serde_json::from_slice(bytes.split(|&byte| byte == b'\n').next()?).unwrap();
+    Some(header["position"].as_str()?.to_owned())
+}
+
+/// Saves a report, and waits until the directory has it and so every earlier change.
+fn save_and_wait(cluster: &TestCluster, directory: &str, report_id: &str) {
+    cluster.save_report(NODES[1], report_id, &[report_id]);
+    wait_until("a file with the report", || {
+        let position = read_last_position(directory).ok_or("no file")?;
+        let path = format!("/v1/report-changes?after={position}");
+        let changes = cluster.send_until_available(NODES[1], "GET", &path, "");
+        let is_current =
+            changes.json["contiguous"] == true && changes.json["page"]["reports"] == json!([]);
+        is_current.then_some(()).ok_or(changes.text)
+    });
+}
+
+#[test]
+fn directory_restores_every_change_across_restarts_and_a_purged_log() {
+    let (cluster, root) = (TestCluster::start(), TestDirectory::create());
+    let directory = &root.join("backups").display().to_string();
+    let run = |line: &str| run_command(&cluster, &Vec::from_iter(line.split(' ')));
+    for report_id in ["amended", "retracted", "suspended", "retracted-offline"] {
+        cluster.save_report(NODES[0], report_id, &[report_id]);
+    }
+    let follower = start_follower(&cluster, directory);
+    save_and_wait(&cluster, directory, "first");
+    let error = run(&format!("backup {directory} --follow")).unwrap_err();
+    assert!(error.contains("cannot lock"), "{error}");
+
+    drop(follower);
+    run("report retract retracted-offline").unwrap();
+    let mut compaction = build_command(&["compact", "--member", MEMBER, "--dir"]);
+    assert!(
+        compaction
+            .arg(&cluster.processes.get_prepared().spec.directory)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    let follower = start_follower(&cluster, directory);
+    save_and_wait(&cluster, directory, "second");
+
+    cluster.kill_member(MEMBER);
+    cluster.restart_member(MEMBER);
+    let mut amendment = build_report("amended", &["other"]);
+    amendment["revision"] = json!(2);
+    cluster.send_until_available(
+        NODES[0],
+        "PUT",
+        "/v1/reports/amended",
+        &amendment.to_string(),
+    );
+    run("report retract retracted").unwrap();
+    let token = run("token create operator --scope=admin").unwrap();
+    let token = token.lines().next().unwrap();
+    open_dispute(&cluster, "complaint-1", "suspended", 3600);
+    let incoming = wait_for_incoming(&cluster, NODES[0], 1);
+    run(&format!(
+        "dispute suspend {}",
+        incoming[0]["id"].as_str().unwrap()
+    ))
+    .unwrap();
+    save_and_wait(&cluster, directory, "third");
+    drop(follower);
+    cluster.save_report(NODES[0], "offline", &["offline"]);
+    let follower = start_follower(&cluster, directory);
+    save_and_wait(&cluster, directory, "fourth");
+    drop(follower);
+
+    let export_reports = || {
+        cluster
+            .send_until_available(NODES[0], "GET", "/v1/reports", "")
+            .json
+    };
+    let expected = export_reports();
+    assert_eq!(expected["reports"].as_array().unwrap().len(), 7);
+    cluster.kill_member(MEMBER);
+    for node in NODES {
+        cluster.processes.erase_data(node).unwrap();
+        let config = &cluster.file.find_node(node).unwrap().config;
+        fs::remove_file(config.with_file_name("manifests/api-tokens.json")).unwrap();
+        cluster.processes.start_node(node).unwrap();
+    }
+    wait_for_cause(&cluster, BEHIND);
+    let (second_file, moved_file) = (root.join("backups/00000002.backup"), root.join("moved"));
+    fs::rename(&second_file, &moved_file).unwrap();
+    let error = run(&format!("restore {directory}")).unwrap_err();
+    assert!(error.contains("00000002.backup is missing"), "{error}");
+    fs::rename(&moved_file, &second_file).unwrap();
+    run(&format!("restore {directory}")).unwrap();
+    assert_eq!(export_reports(), expected);
+    assert_eq!(
+        wait_for_incoming(&cluster, NODES[0], 1)[0]["decision"],
+        "suspend"
+    );
+    assert_eq!(
+        cluster
+            .send_with_token(NODES[0], token, "GET", "/v1/status", "")
+            .status,
+        200
+    );
+
+    // The restored member has another log.
+    let _follower = start_follower(&cluster, directory);
+    save_and_wait(&cluster, directory, "fifth");
+}

@@ -1,0 +1,57 @@
+//! The changes that a backup follows.
+
+use std::collections::BTreeSet;
+
+use crate::harness::{Group, create_reports, save_with_retries, wait_until};
+
+#[tokio::test]
+async fn pages_from_any_node_have_every_change_until_the_log_is_purged() {
+    let group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..10)).await;
+    let start = group.get_store(0).read_change_page(None).await.unwrap();
+    assert!(!start.is_contiguous && start.records.is_empty());
+    save_with_retries(group.get_store(0), create_reports(10..10_000)).await;
+    group.get_store(1).retract_report("report-3").await.unwrap();
+
+    let (mut position, mut report_ids) = (start.position, BTreeSet::new());
+    for node in (0..3).cycle() {
+        let changes = group
+            .get_store(node)
+            .read_change_page(Some(position))
+            .await
+            .unwrap();
+        assert!(changes.is_contiguous && changes.records.len() < 9990);
+        report_ids.extend(changes.records.into_iter().map(|record| record.report_id));
+        position = changes.position;
+        if !changes.has_more {
+            break;
+        }
+    }
+    let expected = (10..10_000)
+        .chain([3])
+        .map(|number| format!("report-{number}"));
+    assert_eq!(report_ids, BTreeSet::from_iter(expected));
+
+    let store = group.get_store(0);
+    let mut foreign = position;
+    foreign.leader += 1;
+    assert!(
+        !store
+            .read_change_page(Some(foreign))
+            .await
+            .unwrap()
+            .is_contiguous
+    );
+    let log_index = store.request_compaction().await.unwrap();
+    wait_until("the log is purged", || {
+        store.get_status().compacted_index >= log_index
+    })
+    .await;
+    assert!(
+        !store
+            .read_change_page(Some(start.position))
+            .await
+            .unwrap()
+            .is_contiguous
+    );
+}
