@@ -100,7 +100,7 @@ async fn compact_files(node: &Node, replica: &Replica) -> io::Result<u64> {
     let storage = &replica.storage;
     let state = storage.machine.get_current().state;
     let log_index = state.erasure.lock().requested_index;
-    storage.rewrite_state(&state).await?;
+    storage.rewrite_state(&state, log_index).await?;
     wait_for_followers(node, replica, log_index).await;
     let purge = async {
         let wait = replica.raft.wait(None);

@@ -4,9 +4,10 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
+use crate::disk_scan::{Traces, find_card_traces};
 use crate::harness::{
-    TestCluster, TestDirectory, build_command, build_query, build_report, list_files, run_failing,
-    wait_until,
+    TIMEOUT, TestCluster, TestDirectory, build_command, build_query, build_report, list_files,
+    run_failing, wait_until,
 };
 
 const NODES: [&str; 3] = ["m00-0", "m00-1", "m00-2"];
@@ -84,9 +85,20 @@ fn a_card_is_found_retracted_and_removed_from_every_file() {
         [false, false, true]
     );
 
-    let find_cards = || NODES.map(|node| cards.map(|card| is_on_disk(&cluster, node, card)));
-    assert_eq!(find_cards(), [[false; 3]; 3]);
-    // The store's own tests search the decrypted content. Here, no database of before may remain.
+    let scan_nodes = |expected: [Traces; 3]| {
+        for node in NODES {
+            cluster.processes.stop_node(node).unwrap();
+            assert_eq!(
+                find_card_traces(cluster.file.find_node(node).unwrap(), cards),
+                expected,
+                "{node}"
+            );
+            cluster.processes.start_node(node).unwrap();
+            cluster.processes.wait_until_ready(TIMEOUT).unwrap();
+        }
+    };
+    scan_nodes([Traces::STORED; 3]);
+    // The scan decrypts only live rows. Any other can be read only with the ID of an earlier key.
     let read_key_ids = || {
         let directories = NODES.map(|node| &cluster.file.find_node(node).unwrap().data_dir);
         let paths = directories.into_iter().flat_map(|path| list_files(path));
@@ -98,10 +110,10 @@ fn a_card_is_found_retracted_and_removed_from_every_file() {
         run("compact"),
         "the compaction is verified on 3 of the member's 3 nodes"
     );
-    assert_eq!(find_cards(), [[false; 3]; 3]);
     let key_ids = read_key_ids();
     assert_eq!([earlier_key_ids.len(), key_ids.len()], [2 * NODES.len(); 2]);
     assert!(key_ids.iter().all(|id| !earlier_key_ids.contains(id)));
+    scan_nodes([Traces::NONE, Traces::NONE, Traces::STORED]);
     assert_eq!(
         cluster
             .send_until_available("m00-2", "POST", "/v1/compactions", "{}")

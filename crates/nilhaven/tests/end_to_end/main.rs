@@ -15,6 +15,7 @@ mod data_management;
 mod data_owner;
 mod diagnosis;
 mod disk_faults;
+mod disk_scan;
 mod disputes;
 mod following_backup;
 mod harness;

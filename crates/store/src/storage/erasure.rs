@@ -145,8 +145,8 @@ impl State {
 }
 
 impl Storage {
-    /// Rewrites the files of `state` without what it has erased so far.
-    pub(crate) async fn rewrite_state(&self, state: &State) -> io::Result<()> {
+    /// Rewrites the files of `state` without what it had erased at `log_index`.
+    pub(crate) async fn rewrite_state(&self, state: &State, log_index: u64) -> io::Result<()> {
         // The index changes hold tokens until a checkpoint includes them and a commit prunes them.
         let checkpoint = self
             .machine
@@ -161,6 +161,10 @@ impl Storage {
             .compact_files()
             .await
             .map_err(convert_index_error)?;
+        // A snapshot has only live rows. Its receiver thus erases without space for a copy.
+        if state.received_index >= log_index {
+            return Ok(());
+        }
         state.database.rewrite_files().await
     }
 

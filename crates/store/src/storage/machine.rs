@@ -226,11 +226,12 @@ impl RaftStateMachine<Types> for StateMachine {
     ) -> io::Result<()> {
         let install = move |shared: &Shared, previous: AppliedState| {
             let incoming = snapshot.into_directory(&shared.directory)?;
-            let (state, progress) = State::open(
+            let (mut state, progress) = State::open(
                 shared.directory.publish_state(incoming)?,
                 &shared.options,
                 &shared.directory.keys,
             )?;
+            state.received_index = progress.get_position().index;
             shared.current.send_replace(AppliedState {
                 state: Arc::new(state),
                 progress,

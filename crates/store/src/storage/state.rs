@@ -132,6 +132,8 @@ pub(crate) struct State {
     /// The boot time at which pending levels are overdue, or `u64::MAX` without any.
     pub(super) activation_deadline_ms: AtomicU64,
     pub(super) compacted_index: AtomicU64,
+    /// The log index at which this process has received the records, without any erased row, or 0.
+    pub(super) received_index: u64,
     pub(super) database: WriteBehindDatabase,
     checkpoints: Mutex<CheckpointState>,
     checkpoint_interval_changes: u64,
@@ -232,6 +234,7 @@ impl State {
             compacted_index: AtomicU64::new(
                 database.read_value(CHANGES, COMPACTED_KEY)?.unwrap_or(0),
             ),
+            received_index: 0,
             database: WriteBehindDatabase::new(database),
             checkpoints: Mutex::default(),
             checkpoint_interval_changes: options.checkpoint_interval_changes,

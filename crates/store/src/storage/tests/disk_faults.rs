@@ -236,7 +236,7 @@ async fn verification_after_a_poisoned_engine_finds_a_corrupt_block() {
         .await
         .unwrap();
     let state = storage.machine.get_current().state;
-    storage.rewrite_state(&state).await.unwrap();
+    storage.rewrite_state(&state, u64::MAX).await.unwrap();
     storage.verify_tables().await.unwrap();
     drop(state);
     close_storage(storage).await;
@@ -275,7 +275,7 @@ async fn failed_transaction_ends_all_writes_and_checkpoints() {
     );
 
     let marker = state.index.get_durable_marker();
-    assert!(storage.rewrite_state(&state).await.is_err());
+    assert!(storage.rewrite_state(&state, u64::MAX).await.is_err());
     assert!(storage.machine.build_snapshot().await.is_err());
     assert!(storage.prepare_for_run().await.is_err());
     assert_eq!(state.index.get_durable_marker(), marker);

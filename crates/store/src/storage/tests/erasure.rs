@@ -92,7 +92,7 @@ async fn wait_for_erasure(group: &Group, log_index: u64) {
         })
         .await;
         assert_eq!(find_traces(group, node, ERASED), [""; 0], "node {node}");
-        assert_found_in(group, node, KEPT, &["records.", "index"]);
+        assert_found_in(group, node, KEPT, &["records", "index"]);
     }
 }
 
@@ -141,6 +141,9 @@ async fn compaction_reaches_old_empty_and_quarantined_disks() {
     assert_found_in(&group, 3, ERASED, &["log", "records", "index"]);
     group.start_all().await;
     wait_for_erasure(&group, log_index).await;
+    // Only the nodes that have received no snapshot have made a copy.
+    assert_found_in(&group, 0, KEPT, &["records.1/"]);
+    assert_found_in(&group, 2, KEPT, &["records/"]);
 
     group.kill_all();
     group.start_all().await;

@@ -344,7 +344,10 @@ async fn content_that_version_1_retracted_leaves_the_files() {
         .await
         .unwrap();
     let current = storage.machine.get_current();
-    storage.rewrite_state(&current.state).await.unwrap();
+    storage
+        .rewrite_state(&current.state, u64::MAX)
+        .await
+        .unwrap();
     storage
         .log
         .purge(current.progress.applied.unwrap())

@@ -179,7 +179,7 @@ async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
                 .unwrap();
         } else if action == 10 {
             let state = storage.machine.get_current().state;
-            storage.rewrite_state(&state).await.unwrap();
+            storage.rewrite_state(&state, u64::MAX).await.unwrap();
         } else if action == 9 {
             drop(storage);
             // The log's writer task closes its database once it runs.

@@ -1,0 +1,96 @@
+//! Searches the files of a stopped member node, with its keys and without the store's code.
+
+use std::fs;
+use std::path::Path;
+
+use nilhaven_cluster::NodeInfo;
+use nilhaven_config::{FINGERPRINT_KEY_FILE, read_storage_keys};
+use nilhaven_crypto::storage::{Cipher, DataKeyId, KeyPurpose, StorageKeys};
+use nilhaven_identifier::{IdentifierType, normalize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use crate::harness::list_files;
+
+/// The forms in which a node's files have an identifier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Traces {
+    plaintext: bool,
+    /// In a live row of any database.
+    encrypted: bool,
+    search_hash: bool,
+}
+
+impl Traces {
+    pub const NONE: Self = Self {
+        plaintext: false,
+        encrypted: false,
+        search_hash: false,
+    };
+    pub const STORED: Self = Self {
+        plaintext: false,
+        encrypted: true,
+        search_hash: true,
+    };
+}
+
+fn decrypt_values(database_path: &Path, keys: &StorageKeys) -> Vec<Vec<u8>> {
+    let key_id: DataKeyId =
+        postcard::from_bytes(&fs::read(database_path.join("KEY-ID")).unwrap()).unwrap();
+    let cipher = Cipher::new(&keys.derive_data_key(KeyPurpose::Database, &key_id).unwrap());
+    let (database, mut values) = (
+        fjall::Database::builder(database_path).open().unwrap(),
+        Vec::new(),
+    );
+    for name in database.list_keyspace_names() {
+        // The rows from the key 255 number the write batches, and are not encrypted.
+        for row in database
+            .keyspace(&name, Default::default)
+            .unwrap()
+            .range(..[u8::MAX])
+        {
+            let (key, value) = row.into_inner().unwrap();
+            let nonce = xxh3_128(&key).to_le_bytes()[..12].try_into().unwrap();
+            values
+                .extend((!value.is_empty()).then(|| cipher.decrypt(&nonce, &key, &value).unwrap()));
+        }
+    }
+    values
+}
+
+pub fn find_card_traces<const COUNT: usize>(
+    node: &NodeInfo,
+    cards: [&str; COUNT],
+) -> [Traces; COUNT] {
+    let keys = read_storage_keys(
+        &node
+            .config
+            .with_file_name("keys")
+            .join(FINGERPRINT_KEY_FILE),
+    )
+    .unwrap();
+    let paths = list_files(&node.data_dir);
+    let files = Vec::from_iter(
+        paths
+            .iter()
+            .chain([&node.log])
+            .map(|path| fs::read(path).unwrap()),
+    );
+    let databases = paths.iter().filter(|path| path.ends_with("KEY-ID"));
+    let values =
+        Vec::from_iter(databases.flat_map(|path| decrypt_values(path.parent().unwrap(), &keys)));
+    let contains = |contents: &[Vec<u8>], pattern: &[u8]| {
+        contents
+            .iter()
+            .any(|bytes| memchr::memmem::find(bytes, pattern).is_some())
+    };
+    cards.map(|card| {
+        let identifier = normalize(IdentifierType::Card, card, None).unwrap();
+        let hash = (keys.derive_search_key()).compute_hash(xxh3_64(identifier.as_bytes()));
+        Traces {
+            plaintext: contains(&files, card.as_bytes()),
+            encrypted: contains(&values, card.as_bytes()),
+            // A table omits the bytes that a key shares with the previous one.
+            search_hash: contains(&files, &hash.to_be_bytes()[2..]),
+        }
+    })
+}
