@@ -46,3 +46,22 @@ Importing the million reports cost the store's threads 32 s of CPU over three no
 search rows: randomly ordered keys nearly triple the engine's compaction time. The expectation was a much smaller cost. The
 rates, 12,000 and 49,000 rows/s before and 28,000 and 17,000 after, are too noisy to compare. A separate keyspace for the
 search rows is untried.
+
+## Erasing with under 5% more disk: not reached
+
+A compaction copies the records. With 4 million identifiers, just after their import, a node went from 782 MB through 1,185 MB to 470 MB, in 13 s. These options come from reading `fjall` and `lsm-tree` 3.1.14, and none was built:
+
+| option | finding |
+|---|---|
+| merge a few tables at a time, with our own strategy | The trait's method takes types that the crate does not export. |
+| `major_compact` | It keeps every input until the end, so it needs as much space as the copy. |
+| a compaction filter | It is not shown tombstones, whose keys hold search hashes and tokens. |
+| ingest a range again, and drop its old tables | A dropped tombstone revives its row in any table that extends beyond the range. |
+| move the rows to a second keyspace by range, and route reads by the boundary | It can work, but needs hidden methods, and live writes would push every moved row through all levels. |
+
+Each also needs 64 MB of padding to rotate the journal. The target needs [our own tables](store-layout.md).
+
+A snapshot has only live rows, so its receiver now skips the copy, which it used to make right after each transfer. A member whose disks are over half full can therefore erase by
+[replacing its nodes](node-replacement.md) in turn, during which it keeps saving.
+
+Since values are encrypted, the end-to-end scan could not fail. It now decrypts every database with the node's keys, and searches the files for the search hash, with a kept report as the control.

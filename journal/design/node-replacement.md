@@ -28,3 +28,15 @@ An import could outrun the transfer, and make the leader purge the entries after
 
 Records are fetched after a key, and ingested in segments of 64 MiB, so the last key on disk is the position after a crash. The index can be read only once. It goes first, so a crash during it loses little.
 A restart of the sender closes its snapshot, and the transfer starts over.
+
+## Measurements
+
+A member of three nodes with 4 million identifiers in 2 million reports, which take 470 MB. A follower was killed, emptied and started, while one client saved reports in a loop.
+The cluster ran on one machine with 32 cores at load averages of 60 to 150, so the times to ready say little. The old build had LTO, and the new one had none.
+
+| | before, two runs | after, three runs |
+|---|---|---|
+| longest save | 16.0 s, 18.7 s | 1.02 s, 1.03 s, 1.02 s |
+| until the node is ready | 15.4 s, 18.6 s | 10.0 s, 11.1 s, 7.1 s |
+
+A save took up to 1.04 s without a transfer too. In one more run the receiver was killed at 250 MB, after 2.8 s. It resumed, and was ready 5.0 s later.

@@ -25,6 +25,7 @@ use crate::report::{
 use crate::storage::schema::Progress;
 use crate::storage::state::State;
 use crate::store::Store;
+use crate::write_copies::list_copies;
 use crate::writer::{
     BATCH_BYTES, commit_operations, commit_ungated_operation, take_batch, wait_for_publication,
 };
@@ -73,7 +74,11 @@ impl Store {
                     .map_err(|_| HistoryError::UnverifiedRead.into())
             }
             Err(HistoryError::NoWitness) => {
-                let is_complete = holds_every_write(node) && !has_history_ended(node);
+                let is_complete = holds_every_write(node)
+                    && !has_history_ended(node)
+                    && list_copies(node, &*node.get_replica()?)
+                        .await
+                        .is_ok_and(|copies| copies.is_empty());
                 (is_complete.then_some(())).ok_or(HistoryError::UnverifiedRead.into())
             }
             result => Ok(result?),
