@@ -40,3 +40,6 @@ The cluster ran on one machine with 32 cores at load averages of 60 to 150, so t
 | until the node is ready | 15.4 s, 18.6 s | 10.0 s, 11.1 s, 7.1 s |
 
 A save took up to 1.04 s without a transfer too. In one more run the receiver was killed at 250 MB, after 2.8 s. It resumed, and was ready 5.0 s later.
+
+One run on separate machines emptied the leader of a member with 105 million identifiers, at 17,000 queries/s. The node was ready after 577 s, and resumed after a kill.
+The longest save took 6.1 s, for 5 s of which the node was down, and none took over 1.5 s afterwards. The transfer ran at 35 MB/s, since each chunk was read only on request.
