@@ -1,4 +1,4 @@
-# An aggregator's node of committee 0. docs/containers.md creates the secrets and sets the image.
+# An aggregator's node of committee 0. README.md creates the secrets and sets the image.
 ---
 # The HTTP API stays inside the organization: it shows which members ask and which are absent.
 apiVersion: v1

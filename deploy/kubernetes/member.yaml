@@ -1,4 +1,4 @@
-# A member's three nodes. docs/containers.md creates the secrets and sets the image.
+# A member's three nodes. README.md creates the secrets and sets the image.
 ---
 # One name for each node. Nodes must find each other before they are ready, and a node whose store waits
 # still answers queries.
