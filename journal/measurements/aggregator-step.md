@@ -27,7 +27,9 @@ all sockets and link encryption [showed no gain](../design/congestion-control.md
 **Sharding by query ID would divide only a fifth of the step**, the last three of its rows. The acceptor already runs on another thread. The rest is paid per frame, and
 a second coordinator shard would add frames, because it sends batches of its own. The earlier second thread took those two thirds as a whole, and so only moved the limit.
 
-## Writer threads: [patches/writer-threads.patch](../patches/writer-threads.patch)
+## Writer threads
+
+Commit 439aec3 has the code in `journal/patches/writer-threads.patch`.
 
 The patch applies to b740b91, and `NILHAVEN_WRITER_THREADS` enables it. It shards the links over threads that make the `send` calls, which include the kernel's
 transmit path. The step still reads and encrypts, so a received frame waits for no other thread. The price is one wake-up per step and thread, a copy of each record, and a second

@@ -3,7 +3,9 @@
 Both patches apply to c7ac200 (release 0.3.0), each by itself. They are evidence, not production code: each fails some tests, and
 neither updates the manual. The figures are those recorded with the prototypes, and were not measured again.
 
-## A smaller wire encoding: [patches/wire.patch](../patches/wire.patch)
+## A smaller wire encoding
+
+Commit 439aec3 has the code in `journal/patches/wire.patch`.
 
 The hypothesis was that bytes limit a cluster of separate machines. With three members covered, the patch takes a query's links from
 about 8,600 bytes to 5,300; the goal was 2,500. Those are counts of `steady.toml` at 1,500 queries/s, without TCP/IP headers.
@@ -26,7 +28,9 @@ load, probably because it adds decoding to the aggregator's step thread; that wa
 not their size. If bytes ever are the limit, the second part can be taken alone, and sealing the existing 96-bit token hash saves
 about 360 bytes without a migration.
 
-## Less CPU time at members: [patches/cpu.patch](../patches/cpu.patch)
+## Less CPU time at members
+
+Commit 439aec3 has the code in `journal/patches/cpu.patch`.
 
 At equal median latency the whole patch saves about 14% of the CPU time per query, and it showed no higher maximum rate. The runs are
 `steady.toml` at 40,000 queries/s on 26 Zen 5 virtual cores with IFMA, without link-time optimization. The machine's speed drifted,

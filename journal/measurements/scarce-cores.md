@@ -7,7 +7,7 @@ With 125 processes on 32 cores, verdicts failed from 35,000 queries/s while 6 co
 Every run is `steady.toml` for 4 to 6 s with 1 million identifiers, on 32 virtual Zen 3 cores (`avx2-fma`, Linux 6.18), built with 16 codegen units. Variants
 took turns on one cluster. **Stolen cores and the host's speed move a result more than most variants do**, so only repeated differences count. No run had a violation.
 
-[The patch](../patches/pacing-switches.patch) has the switches, for f8a42cf. Running nodes read them as `name=value` pairs from the file that `NILHAVEN_SWITCHES` names.
+`journal/patches/pacing-switches.patch` of commit 439aec3 has the switches, for f8a42cf. Running nodes read them as `name=value` pairs from the file that `NILHAVEN_SWITCHES` names.
 Later runs had only its switches for intervals, job size and coordinators, on a033b5c.
 
 | queries/s, steps by run-queue wait alone | verdicts | idle cores | members' step threads: running / waiting, cores | mean wait, us | the busiest aggregator's step thread: running + waiting |

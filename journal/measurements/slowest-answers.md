@@ -33,7 +33,7 @@ The second cause is the client's to fix: see [client outliers](../design/client-
 ## Comparing variants on noisy machines
 
 Whole runs could not rank anything: neighbours changed the loss by a factor of 100 within minutes. So all nodes switched between variants every 1.3 s by
-their wall clocks, and gateways counted each slot apart, without its first 0.3 s. [The patch](../patches/tail-variants.patch) has the switches, for 21586ef.
+their wall clocks, and gateways counted each slot apart, without its first 0.3 s. `journal/patches/tail-variants.patch` of commit 439aec3 has the switches, for 21586ef.
 Even then a variant's loss is decided by one or two slots, so the share of answers over 180 ms is the steadier figure. Times are at the gateway.
 
 | 17,000/s, 10 or 11 slots each | lost | over 180 ms | mean, ms | incomplete |
@@ -67,7 +67,7 @@ Not kept:
 
 - **Ranking by the farthest members.** The gain is within the noise. The simulator shows none, and 7% more frames.
 - **Asking two nodes of each far member.** It buys 4 ms while the network is idle, and loses once it is busy.
-- **Writer threads** that take the aggregator's `send` calls ([patch](../patches/writer-threads.patch)): 0.985 and 0.947 at 75,000/s, against 0.994 and 0.952
+- **Writer threads** that take the aggregator's `send` calls (`journal/patches/writer-threads.patch` of commit 439aec3): 0.985 and 0.947 at 75,000/s, against 0.994 and 0.952
   without. The step thread was 54 to 62% busy, and the platform's network tunnel 67 to 70%.
 
 ## A takeover that voids no accept
