@@ -116,3 +116,28 @@ Tried and dropped:
 |---|---|
 | a cover after half of the margin, where the cut-off is near | complete .82 against .77, for 19% more bytes and no more verdicts; no change on quiet machines |
 | closing 8 ms before the cut-off if only confirmations of covers are missing | .986 and .83 against .983 and .79 (two seeds). That is within the noise, and more words would go unconfirmed |
+
+## Higher rates, and 1,000 members
+
+At 6,000/s the same simulated machines showed three more loops. **The owners of the slots changed at every plan**: a node with a queue lost its slots, and the two or three others then had the queue. **False suspicions** sent 33 statuses
+a second to every member. And in an overload, admission lowered the rate until the slots ended. In a large consortium only distance now decides the owners, announcements are limited, and slots stay while links have queues.
+
+| `noisy-400-members`, 3 s, one seed | verdicts at 6,000/s |
+|---|---|
+| before these changes, three nearly equal builds | .75, .16, .38 |
+| stable owners and limited announcements (one a second) | .75 |
+| gateways also aim earlier by the coordinator's delay (not chosen) | .83 |
+
+**No gain in verdicts is shown at that rate**, which is beyond the two slowest simulated interfaces, but the plan no longer changed. With the chosen code and two seeds of 4 s, 2,000/s gave .9963 verdicts and .77 complete, and 4,000/s
+.982 and .59. Aiming earlier gave .9958 and .953 there.
+
+**The roofline is the interface.** The slowest simulated one carries 50,000 frames/s or 2.25 Gbit/s. A query of a small member takes about 14 frames and, with 400 members, 85 kB, over half of it for covers. At 12,000/s each aggregator
+would need about 35,000 frames/s and 1.6 Gbit/s, or 140% of it. With 1,000 members, one batch's 1,900 frames alone take it 38 ms.
+
+| 1,000 members, one seed | verdicts | complete |
+|---|---|---|
+| quiet machines, 2,000/s | 1 | .69 |
+| the same with slots of 36 ms instead of 23 (not chosen) | 1 | .44 |
+| noisy machines, slots of 36 ms, 500/s; 2,000/s | .79; .03 | .08; 0 |
+
+So 1,000 members need the fan-out of a batch to be spread over several machines, which is not built.

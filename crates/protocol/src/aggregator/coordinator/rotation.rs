@@ -103,18 +103,24 @@ impl Rotation {
             .next()
             .map_or(self.local, |candidate| candidate.0);
         if planner != self.local {
-            self.copy_schedule(self.reports[planner]);
+            self.copy_schedule(self.reports[planner], elapsed >= PLANNING_INTERVAL);
         } else if elapsed >= PLANNING_INTERVAL {
             let slot_length = get_slot_length(self.query_rate, self.schedule.is_some());
             self.schedule = slot_length.and_then(|length| self.plan_schedule(length, now));
         }
     }
 
-    fn copy_schedule(&mut self, report: PeerReport) {
+    /// Queues disturb the clock offset, and each change is announced, so the phase alone changes only if `is_phase_due`.
+    fn copy_schedule(&mut self, report: PeerReport, is_phase_due: bool) {
+        let tolerance = if is_phase_due {
+            PHASE_TOLERANCE
+        } else {
+            Micros::MAX
+        };
         let planned = (report.schedule.zip(report.clock_offset.get()))
             .map(|(schedule, clock_offset)| schedule.convert_clock(clock_offset));
         let is_current = (self.schedule.zip(planned))
-            .is_some_and(|(current, planned)| current.is_close_to(&planned, PHASE_TOLERANCE));
+            .is_some_and(|(current, planned)| current.is_close_to(&planned, tolerance));
         if !is_current {
             self.schedule = planned;
         }
