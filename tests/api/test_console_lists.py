@@ -126,6 +126,14 @@ def test_editing_does_not_overwrite_a_concurrent_change(cluster, page):
     expect(form.get_by_label("Report ID")).to_have_value("")
 
 
+def test_details_of_a_flag_are_shown(cluster, page):
+    save_report(cluster.members[1][0], "case-9", "detailed@mail.net", category="card_fraud")
+    sign_in(page, cluster.members[4][0])
+    form = page.locator("#details-form")
+    fill_identifier(form, "email", "detailed@mail.net")
+    submit_until(form, "^Flagged by 1 of .*card fraud: 1")
+
+
 def test_dispute_is_opened_suspended_upheld_and_retracted(cluster, page):
     flagger = cluster.members[3][0]
     save_report(flagger, "case-3", "customer@mail.net")

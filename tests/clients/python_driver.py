@@ -87,6 +87,8 @@ class PythonDriver:
                 return [
                     saved.report.report_id for saved in client.search_reports(Identifier(**fields))
                 ]
+            case "get_flag_details":
+                return asdict(client.get_flag_details(Identifier(**fields)))
             case "open_dispute" | "get_dispute" | "decide_dispute":
                 return asdict(getattr(client, operation)(**fields), dict_factory=describe_fields)
             case "list_disputes" | "list_incoming_disputes":

@@ -80,6 +80,21 @@ def wait_for_result(driver, is_expected, operation, **arguments):
     return result
 
 
+def test_the_details_of_a_flag_are_counted(driver, members):
+    identifier = create_email(driver, "detailed")
+    report = create_report(f"detailed-{driver.language}", identifier)
+    connect_to_member(driver, members[3])
+    driver.run_operation("save_report", **report)
+    connect_to_member(driver, members[2])
+    details = wait_for_result(
+        driver, lambda details: details["flagged_by"] == 1, "get_flag_details", **identifier
+    )
+    assert (details["member_count"], details["unspecified"]) == (len(members), 0)
+    assert {name: count for name, count in details["categories"].items() if count} == {
+        report["category"]: 1
+    }
+
+
 def test_a_dispute_is_opened_decided_and_counted(driver, members):
     identifier = create_email(driver, "disputed")
     report_id, dispute_id = f"disputed-{driver.language}", f"{driver.language} 7/1+é?"

@@ -56,6 +56,7 @@ define_actions! {
     RestoreTokens = "restore_tokens";
     OpenDispute = "open_dispute";
     DecideDispute = "decide_dispute";
+    FlagDetails = "flag_details";
     IssueBackupKey = "issue_backup_key";
     Approve = "approve";
     PruneAudit = "prune_audit";

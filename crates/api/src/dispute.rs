@@ -35,13 +35,7 @@ impl DisputeRequest {
     /// Checks every field and returns the canonical form.
     pub fn validate(self) -> Result<ValidDispute, FieldError> {
         validate_dispute_id(&self.dispute_id)?;
-        let identifier =
-            normalize_identifier(&self.identifier, 0, Rules::Current).map_err(|error| {
-                FieldError {
-                    field: error.field.replace("identifiers[0]", "identifier"),
-                    ..error
-                }
-            })?;
+        let identifier = normalize_single_identifier(&self.identifier)?;
         let review_period_s = self.review_period_s.unwrap_or(DEFAULT_REVIEW_PERIOD_S);
         if !(1..=MAX_REVIEW_PERIOD_S).contains(&review_period_s) {
             let cause = format!("expected an integer from 1 to {MAX_REVIEW_PERIOD_S}");
@@ -53,6 +47,16 @@ impl DisputeRequest {
             review_period_s,
         })
     }
+}
+
+/// Normalizes the field `identifier` of a body.
+pub(crate) fn normalize_single_identifier(
+    identifier: &Identifier,
+) -> Result<NormalizedIdentifier, FieldError> {
+    normalize_identifier(identifier, 0, Rules::Current).map_err(|error| FieldError {
+        field: error.field.replace("identifiers[0]", "identifier"),
+        ..error
+    })
 }
 
 /// Checks that `dispute_id` follows the rules of a report ID.

@@ -13,6 +13,7 @@ mod dispute_backup;
 mod erasure;
 mod explanation;
 mod fault;
+mod flag_details;
 mod flagged_query;
 mod history;
 mod identifier;
@@ -53,6 +54,7 @@ pub use erasure::{
 };
 pub use explanation::{PaymentReference, QueryAttempt, QueryExplanation};
 pub use fault::{Fault, FaultCause};
+pub use flag_details::{FlagDetails, FlagDetailsRequest};
 pub use flagged_query::{FlaggedIdentifier, FlaggedQuery, FlaggedQueryPage};
 pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};
 pub use identifier::{

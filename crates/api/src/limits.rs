@@ -35,6 +35,10 @@ pub const MAX_LEVEL: u8 = 4;
 pub const MAX_REVISION: u64 = (1 << 53) - 1;
 /// Most positions in one `POST /v1/staged-batches/commit`.
 pub const MAX_COMMIT_POSITIONS: usize = 256;
+/// Most requests for flag details of a member on one UTC day.
+pub const MAX_FLAG_DETAILS_PER_DAY: u32 = 2000;
+/// For how many UTC days after that of its confirmation a report is recent in flag details.
+pub const RECENT_DAYS: u32 = 30;
 /// Most disputes that a member opens on one UTC day.
 pub const MAX_DISPUTES_PER_DAY: u32 = 100;
 /// The review period of a dispute that names none.

@@ -43,6 +43,7 @@ define_problem_codes! {
     Unauthorized = "unauthorized", 401, "The bearer token is missing or wrong";
     Forbidden = "forbidden", 403, "The bearer token lacks the route's scope";
     BackgroundDisabled = "background_disabled", 403, "The member has not opted in to background queries";
+    DetailsDisabled = "details_disabled", 403, "Not every member has agreed to share the details of its flags";
     ApprovalRequired = "approval_required", 403, "The request needs the approval of a second caller";
     NotFound = "not_found", 404, "The resource was not found";
     ReportNotFound = "report_not_found", 404, "No report has this ID";
@@ -69,6 +70,7 @@ define_problem_codes! {
     InternalError = "internal_error", 500, "The node failed to process the request";
     NotSaved = "not_saved", 503, "The change is not yet saved";
     StagingPaused = "staging_paused", 503, "Staging waits for a rebuild of the standby tables";
+    DetailsIncomplete = "details_incomplete", 503, "Not every member has answered";
     NotReady = "not_ready", 503, "The node is not ready";
     Overloaded = "overloaded", 503, "The node has too many requests in progress";
 }

@@ -90,6 +90,7 @@ async fn run_operation(
             })
             .await?
         }
+        "get_flag_details" => json!(client.get_flag_details(parse_value(fields)).await?),
         "open_dispute" => json!(client.open_dispute(&parse_value(fields)).await?),
         "get_dispute" => json!(
             client

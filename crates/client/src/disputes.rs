@@ -1,8 +1,8 @@
-//! The calls that open, read and decide disputes.
+//! The calls that open, read and decide disputes, and that for the details of a flag.
 
 use nilhaven_api::{
-    Decision, DecisionRequest, Dispute, DisputePage, DisputeRequest, FieldError, IncomingDispute,
-    validate_dispute_id,
+    Decision, DecisionRequest, Dispute, DisputePage, DisputeRequest, FieldError, FlagDetails,
+    FlagDetailsRequest, Identifier, IncomingDispute, validate_dispute_id,
 };
 use reqwest::Method;
 
@@ -10,6 +10,16 @@ use crate::request::Request;
 use crate::{Client, ClientError};
 
 impl Client {
+    /// Counts the flaggers of `identifier` by category and recency. It takes about a second, and needs every member.
+    pub async fn get_flag_details(
+        &self,
+        identifier: Identifier,
+    ) -> Result<FlagDetails, ClientError> {
+        let body = FlagDetailsRequest { identifier };
+        self.execute(Request::new(Method::POST, "v1/flag-details").with_json(&body))
+            .await
+    }
+
     /// Asks every member that flags the identifier to review its reports. Repeating the call is safe.
     pub async fn open_dispute(&self, dispute: &DisputeRequest) -> Result<Dispute, ClientError> {
         self.execute(Request::new(Method::POST, "v1/disputes").with_json(dispute))

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 
 use nilhaven_api::limits::MAX_DISPUTES_PER_DAY;
+use nilhaven_crypto::sharing::AggregatorSeeds;
 use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId};
 
 use crate::count::compute_share;
+use crate::inquiry_board::InquiryBoard;
 use crate::{Cursor, MAX_LIST_LENGTH, Notice, NoticeId, Offer, OfferResult, Reply, Request, Vote};
 
 /// Collections and expired notices are dropped this often. A count then starts over, which frees the
@@ -19,7 +21,16 @@ pub trait SecretsSource {
     fn get_version(&self, manifest_version: u32) -> Option<(&Manifest, &AggregatorSecrets)>;
 }
 
-/// One relay's part in disputes.
+/// Lists a relay's seeds of the members that are not staged, in ascending order of member ID.
+pub(crate) fn list_counted_seeds<'a>(
+    manifest: &'a Manifest,
+    secrets: &'a AggregatorSecrets,
+) -> impl Iterator<Item = &'a AggregatorSeeds> {
+    (manifest.members.iter().zip(&secrets.seeds))
+        .filter_map(|(member, seeds)| (!member.is_staged).then_some(seeds))
+}
+
+/// One relay's part in disputes and inquiries.
 pub struct Board {
     board_id: u64,
     /// By the sequence number of their arrival.
@@ -32,6 +43,7 @@ pub struct Board {
     collections: BTreeMap<NoticeId, BTreeMap<MemberId, Option<Vote>>>,
     collection_counts: HashMap<MemberId, usize>,
     cleaned_at_ms: i64,
+    inquiries: InquiryBoard,
 }
 
 impl Board {
@@ -46,6 +58,7 @@ impl Board {
             collections: BTreeMap::new(),
             collection_counts: HashMap::new(),
             cleaned_at_ms: 0,
+            inquiries: InquiryBoard::default(),
         }
     }
 
@@ -66,7 +79,15 @@ impl Board {
                 slot.get_or_insert(*vote);
             }
         }
+        self.inquiries.remove_outdated(unix_ms);
+        for &(id, answer) in request.answers.iter().take(MAX_LIST_LENGTH) {
+            self.inquiries.add_answer(sender, id, answer);
+        }
         let mut reply = Reply {
+            inquiry_result: (request.inquiry).map(|inquiry| {
+                self.inquiries
+                    .collect_answers(sender, inquiry, versions, unix_ms)
+            }),
             request_id: request.request_id,
             ..Reply::default()
         };
@@ -82,6 +103,7 @@ impl Board {
         }
         if let Some(cursor) = request.cursor {
             (reply.notices, reply.next_cursor) = self.read_notices(cursor);
+            reply.inquiries = self.inquiries.list_unanswered(sender);
             reply.missing_votes = self.list_missing_votes(sender, request.request_id);
         }
         reply
@@ -128,10 +150,10 @@ impl Board {
         if votes.values().any(Option::is_none) {
             return OfferResult::Listed;
         }
-        // Both are in ascending order of member ID.
-        let seeds = (manifest.members.iter().zip(&secrets.seeds))
-            .filter_map(|(member, seeds)| (!member.is_staged).then_some(seeds));
-        let votes = votes.values().flatten().zip(seeds);
+        let votes = votes
+            .values()
+            .flatten()
+            .zip(list_counted_seeds(manifest, secrets));
         OfferResult::Counted(compute_share(notice, votes))
     }
 

@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Notice, NoticeId, Offer, Share, Vote};
+use crate::{Answer, DetailShares, Inquiry, InquiryId, Notice, NoticeId, Offer, Share, Vote};
 
 /// The first byte of each frame. No message of standby publishing starts with it.
 pub const FRAME_TAG: u8 = 0xff;
@@ -22,12 +22,16 @@ pub struct Cursor {
 pub struct Request {
     /// A random number, which the reply repeats.
     pub request_id: u64,
-    /// Asks for the notices from this position on, and for [`Reply::missing_votes`].
+    /// Asks for the notices from this position on, and for [`Reply::missing_votes`] and [`Reply::inquiries`].
     pub cursor: Option<Cursor>,
     /// The member's own disputes, each with whether it asks for the count.
     pub offers: Vec<(Offer, bool)>,
     /// The member's votes.
     pub votes: Vec<(NoticeId, Vote)>,
+    /// The member's own inquiry.
+    pub inquiry: Option<Inquiry>,
+    /// The member's answers to inquiries.
+    pub answers: Vec<(InquiryId, Answer)>,
 }
 
 /// From a relay to a member node.
@@ -43,6 +47,21 @@ pub struct Reply {
     pub missing_votes: Vec<NoticeId>,
     /// One for each of [`Request::offers`].
     pub offer_results: Vec<OfferResult>,
+    /// The inquiries that wait for this member.
+    pub inquiries: Vec<Inquiry>,
+    /// The state of [`Request::inquiry`].
+    pub inquiry_result: Option<InquiryResult>,
+}
+
+/// What a relay has done with an [`Inquiry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InquiryResult {
+    /// Some member has not answered, or the relay cannot use the inquiry's manifest version.
+    Pending,
+    /// It exceeds the sender's daily limit.
+    LimitReached,
+    /// Every member has answered.
+    Counted(DetailShares),
 }
 
 /// What a relay has done with an [`Offer`].

@@ -136,6 +136,6 @@ fn derive_label(disputer: MemberId, salt: [u8; 16]) -> Label {
     hash_to_label("nilhaven v1 dispute label", &(disputer, salt))
 }
 
-fn hash_to_label(context: &str, value: &impl Serialize) -> Label {
+pub(crate) fn hash_to_label(context: &str, value: &impl Serialize) -> Label {
     Label(hash_value(context, value).as_chunks().0[0])
 }

@@ -3,6 +3,7 @@
 import { assessAggregatorService, renderAggregatorView } from "./aggregator.js";
 import { loadCurrencies } from "./amount.js";
 import { callApi, clearToken, getToken, setToken } from "./api.js";
+import { initializeDetails } from "./details.js";
 import { initializeDisputes } from "./disputes.js";
 import { createBadge, createElement, createTable, formatDuration, formatNumber, setChildren } from "./dom.js";
 import { initializeFlaggedQueries } from "./flagged_queries.js";
@@ -139,6 +140,7 @@ async function initializeForms(manifestVersion) {
   initializeReportForm(components.schemas);
   initializeReportLists(components.schemas);
   initializeRetractionDialog();
+  initializeDetails(components.schemas);
   initializeDisputes(components.schemas);
   initializeFlaggedQueries();
   initializeStatistics();

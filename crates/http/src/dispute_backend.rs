@@ -1,6 +1,8 @@
 //! What the dispute routes need from a member node.
 
-use nilhaven_api::{Decision, Dispute, IncomingDispute, ValidDispute};
+use nilhaven_api::{
+    Decision, Dispute, FlagDetails, IncomingDispute, NormalizedIdentifier, ValidDispute,
+};
 
 use crate::backend::UNSUPPORTED;
 use crate::{ReportError, Unavailable};
@@ -29,8 +31,35 @@ impl From<ReportError> for DisputeError {
     }
 }
 
-/// A member node's disputes. The provided methods are those of a backend that serves queries only.
+/// Why a request for flag details has no result.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum DetailsError {
+    /// The identifier got no token.
+    Tokenization(ReportError),
+    /// Some member has not declared that it shares details.
+    Disabled,
+    /// The member has made its daily number of requests.
+    LimitReached,
+    /// Some member, or a majority of the relays, did not answer in time.
+    Incomplete,
+}
+
+impl From<ReportError> for DetailsError {
+    fn from(error: ReportError) -> Self {
+        Self::Tokenization(error)
+    }
+}
+
+/// A member node's disputes and flag details. The provided methods are those of a backend that serves queries only.
 pub trait DisputeBackend {
+    /// Counts the flaggers of an identifier by category and recency, over all members.
+    fn get_flag_details(
+        &self,
+        _identifier: NormalizedIdentifier,
+    ) -> impl Future<Output = Result<FlagDetails, DetailsError>> + Send {
+        async { Err(DetailsError::Disabled) }
+    }
+
     /// Saves a dispute durably, and has a majority of the relays list it. Also returns whether it is new.
     fn open_dispute(
         &self,

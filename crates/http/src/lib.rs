@@ -38,7 +38,7 @@ pub use backend::{
 pub use background::spawn_in_background;
 pub use certificate::ServerCertificate;
 pub use client_certificates::ClientVerifier;
-pub use dispute_backend::{DisputeBackend, DisputeError, IncomingDisputeId};
+pub use dispute_backend::{DetailsError, DisputeBackend, DisputeError, IncomingDisputeId};
 pub use exposition::install_metrics_recorder;
 pub use flagged_log::FlaggedLog;
 pub use nilhaven_transport::certificates::TlsIdentity;

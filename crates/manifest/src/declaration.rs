@@ -12,6 +12,9 @@ pub struct Declaration {
     pub holders: Option<NamedHolders>,
     /// Whether the same organization may also run an aggregator. It is then nobody's holder.
     pub runs_aggregator: bool,
+    /// Whether the member agrees that others count its flags by category and recency.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub shares_details: bool,
     /// The most identifiers that the member queries and reports in a day.
     pub identifiers_per_day: Option<u64>,
     /// The total number of identifiers that the member imports, over all of its imports.

@@ -220,6 +220,11 @@ impl Manifest {
             .is_some_and(|entry| !entry.is_staged)
     }
 
+    /// Returns whether every member that is not staged has declared [`Declaration::shares_details`].
+    pub fn allows_flag_details(&self) -> bool {
+        (self.members.iter()).all(|entry| entry.is_staged || entry.declaration.shares_details)
+    }
+
     /// Returns the entry of the member called `name`.
     pub fn find_member(&self, name: &str) -> Option<&MemberEntry> {
         self.members.iter().find(|entry| entry.name == name)
@@ -250,14 +255,18 @@ impl Manifest {
 
     /// Returns the lowest format version that can express the manifest. Format 2 adds
     /// [`Self::roster`] and [`MemberEntry::declaration`], format 3 [`Self::authenticates_sums`],
-    /// and format 4 [`MemberEntry::is_staged`], [`Self::cohort_successors`],
+    /// and format 4 [`MemberEntry::is_staged`], [`Declaration::shares_details`],
+    /// [`Self::cohort_successors`],
     /// [`Self::max_report_age_days`] and [`Self::recommended_scorer`].
     pub fn get_format(&self) -> u32 {
         let has_declaration = self
             .members
             .iter()
             .any(|entry| !entry.declaration.is_empty());
-        if self.members.iter().any(|entry| entry.is_staged)
+        if self
+            .members
+            .iter()
+            .any(|entry| entry.is_staged || entry.declaration.shares_details)
             || !self.cohort_successors.is_empty()
             || self.max_report_age_days.is_some()
             || self.recommended_scorer.is_some()

@@ -1,4 +1,4 @@
-//! Handles an identifier that `query`, `report` or `dispute` gets where another argument is expected.
+//! Handles an identifier that `query`, `report`, `details` or `dispute` gets where another argument is expected.
 
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Arg, Command};
@@ -21,7 +21,7 @@ const QUOTED_OPTIONS: [&str; 5] = [
 /// What [`scan_arguments`] found.
 #[derive(Default)]
 pub struct ArgumentScan {
-    /// Whether the subcommand is `query`, `report` or `dispute`.
+    /// Whether the subcommand is `query`, `report`, `details` or `dispute`.
     pub accepts_identifiers: bool,
     /// The first option, such as `--country`, that would consume an identifier as its value.
     pub option_without_value: Option<String>,
@@ -65,8 +65,10 @@ pub fn scan_arguments(mut root: Command) -> ArgumentScan {
         .take_while(|argument| argument != "--");
     while let Some(argument) = arguments.next() {
         if let Some(subcommand) = command.find_subcommand(&argument) {
-            scan.accepts_identifiers |=
-                matches!(subcommand.get_name(), "query" | "report" | "dispute");
+            scan.accepts_identifiers |= matches!(
+                subcommand.get_name(),
+                "query" | "report" | "details" | "dispute"
+            );
             command = subcommand;
         } else if let Some(option) = find_option_with_value(command, &argument)
             && let Some(value) = arguments.next()

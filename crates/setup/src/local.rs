@@ -49,6 +49,7 @@ fn enrol_organization(
         role,
         addresses: addresses.to_vec(),
         declaration: Declaration {
+            shares_details: role == Role::Member,
             identifiers_per_day: volume,
             import_identifiers: volume,
             ..Declaration::default()

@@ -266,6 +266,9 @@ fn format_declaration(declaration: &Declaration) -> String {
     if let Some(capacity) = declaration.table_capacity {
         text += &format!(", table capacity {capacity}");
     }
+    if declaration.shares_details {
+        text += ", shares details";
+    }
     if declaration.runs_aggregator {
         text += ", may run an aggregator";
     }

@@ -40,6 +40,7 @@ use crate::report::{
 use crate::rescoring::instance::ScoringService;
 use crate::status::StoreStatus;
 use crate::storage::directory::DataDirectory;
+use crate::storage::level_rules::LevelRules;
 use crate::storage::state::State;
 use crate::supervisor::supervise_node;
 use crate::timekeeping::ExpiryCheck;
@@ -357,6 +358,19 @@ impl Store {
         tokens: &[Token],
         levels: &mut [u8],
     ) -> Result<(), Stale> {
+        self.read_levels(|rules, state| rules.look_up_levels(state, unix_ms, tokens, levels))
+    }
+
+    /// Returns the summary of the reports on `token` that [`Store::look_up_levels`] counts at `unix_ms`.
+    pub fn look_up_counted_features(
+        &self,
+        unix_ms: u64,
+        token: Token,
+    ) -> Result<Option<Features>, Stale> {
+        self.read_levels(|rules, state| rules.look_up_entry(state, unix_ms, token))
+    }
+
+    fn read_levels<T>(&self, read: impl FnOnce(&LevelRules, &State) -> T) -> Result<T, Stale> {
         if !self.inner.node.can_give_levels()
             || self.is_expiry_uncertain()
             || self.check_fence().is_err()
@@ -371,12 +385,10 @@ impl Store {
                 return Err(Stale);
             }
             let rules = state.rules.load();
-            rules
+            let rules = rules
                 .as_ref()
-                .filter(|_| !state.has_overdue_expiry_backlog())
-                .ok_or(Stale)?
-                .look_up_levels(state, unix_ms, tokens, levels);
-            Ok(())
+                .filter(|_| !state.has_overdue_expiry_backlog());
+            Ok(read(rules.ok_or(Stale)?, state))
         })?
     }
 

@@ -3,7 +3,7 @@
 from ._async_client import AsyncClient
 from ._audit import AuditEntry, AuditPage, audit_reason
 from ._client import Client
-from ._disputes import Decision, Dispute, DisputeCount, DisputeState, IncomingDispute
+from ._disputes import Decision, Dispute, DisputeCount, DisputeState, FlagDetails, IncomingDispute
 from ._errors import NilhavenError, ProblemError, UnavailableError, UnexpectedResponseError
 from ._failover import RetryPolicy
 from ._models import (
@@ -38,6 +38,7 @@ __all__ = [
     "Dispute",
     "DisputeCount",
     "DisputeState",
+    "FlagDetails",
     "Identifier",
     "IdentifierResult",
     "IdentifierType",

@@ -13,7 +13,15 @@ from urllib.parse import quote, urlencode
 from uuid import UUID
 
 from ._audit import AuditPage, create_reason_headers, decode_audit_page
-from ._disputes import Decision, Dispute, IncomingDispute, decode_dispute, decode_incoming_dispute
+from ._disputes import (
+    Decision,
+    Dispute,
+    FlagDetails,
+    IncomingDispute,
+    decode_dispute,
+    decode_flag_details,
+    decode_incoming_dispute,
+)
 from ._failover import NodePool, RetryPolicy
 from ._loop_pools import LoopPools
 from ._models import (
@@ -244,6 +252,11 @@ class AsyncClient:
     def search_reports(self, identifier: Identifier) -> AsyncIterator[SavedReport]:
         """Yield the member's reports on `identifier`, in the order of their IDs."""
         return self._iterate_reports(partial(create_search_request, identifier))
+
+    async def get_flag_details(self, identifier: Identifier) -> FlagDetails:
+        """Count the flaggers of `identifier` by category and recency. It needs every member."""
+        body = {"identifier": encode_identifiers([identifier])[0]}
+        return await self._execute(Request("POST", "/v1/flag-details", decode_flag_details, body))
 
     async def open_dispute(
         self, dispute_id: str, identifier: Identifier, *, review_period_s: int | None = None

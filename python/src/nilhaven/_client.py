@@ -199,6 +199,7 @@ class Client:
     change_levels = make_blocking(AsyncClient.change_levels)
     get_report = make_blocking(AsyncClient.get_report)
     retract_report = make_blocking(AsyncClient.retract_report)
+    get_flag_details = make_blocking(AsyncClient.get_flag_details)
     open_dispute = make_blocking(AsyncClient.open_dispute)
     get_dispute = make_blocking(AsyncClient.get_dispute)
     list_disputes = make_blocking(AsyncClient.list_disputes)

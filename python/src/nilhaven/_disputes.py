@@ -11,6 +11,20 @@ Decision = Literal["suspend", "uphold", "retract"]
 
 
 @dataclass(frozen=True, slots=True)
+class FlagDetails:
+    """How many of all members flag an identifier: in all, by category, and in the last 30 days.
+
+    `unspecified` counts those whose reports all have their own level, and so are in no other count.
+    """
+
+    member_count: int
+    flagged_by: int
+    categories: dict[str, int]
+    recent: int
+    unspecified: int
+
+
+@dataclass(frozen=True, slots=True)
 class DisputeCount:
     """How many members flagged the identifier, and how many of those reviewed it in time."""
 
@@ -39,6 +53,16 @@ class IncomingDispute:
     received_at: datetime
     review_ends_at: datetime
     decision: Decision | None
+
+
+def decode_flag_details(body: JsonObject) -> FlagDetails:
+    return FlagDetails(
+        member_count=body["member_count"],
+        flagged_by=body["flagged_by"],
+        categories=dict(body["categories"]),
+        recent=body["recent"],
+        unspecified=body["unspecified"],
+    )
 
 
 def decode_dispute(body: JsonObject) -> Dispute:

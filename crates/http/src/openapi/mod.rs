@@ -8,6 +8,7 @@ mod data_management;
 mod diagnosis;
 mod dispute_backup;
 mod disputes;
+mod flag_details;
 mod paths;
 mod report_changes;
 mod schemas;

@@ -131,6 +131,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
             super::data_management::build_paths(),
             super::diagnosis::build_paths(),
             super::disputes::build_paths(),
+            super::flag_details::build_paths(),
             super::staging::build_paths(),
             super::statistics::build_paths(),
             build_node_paths(),

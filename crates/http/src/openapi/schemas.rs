@@ -32,6 +32,7 @@ pub(super) fn build_schemas() -> Value {
         super::diagnosis::build_schemas(),
         super::diagnosis::build_flagged_schemas(),
         super::disputes::build_schemas(),
+        super::flag_details::build_schemas(),
         super::service_report::build_schemas(),
         super::staging::build_schemas(),
         super::statistics::build_schemas(),

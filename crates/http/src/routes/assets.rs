@@ -48,6 +48,7 @@ const CONSOLE_FILES: &[(&str, &str, &str)] = &[
     embed_file!("member.js", JAVASCRIPT),
     embed_file!("oidc.js", JAVASCRIPT),
     embed_file!("query.js", JAVASCRIPT),
+    embed_file!("details.js", JAVASCRIPT),
     embed_file!("disputes.js", JAVASCRIPT),
     embed_file!("flagged_queries.js", JAVASCRIPT),
     embed_file!("lists.js", JAVASCRIPT),

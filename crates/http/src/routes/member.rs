@@ -15,8 +15,9 @@ use super::reports::recent::has_order;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
-    Request, Router, approvals, audit, backup_keys, dispute_backup, erasure, explanations, history,
-    manifest_approval, parse_parameters, reject_method, rescoring, statistics, tokens,
+    Request, Router, approvals, audit, backup_keys, dispute_backup, erasure, explanations,
+    flag_details, history, manifest_approval, parse_parameters, reject_method, rescoring,
+    statistics, tokens,
 };
 use crate::background::join_handler;
 use crate::query_threads::QueryThreads;
@@ -245,6 +246,10 @@ impl<B: MemberBackend> MemberRouter<B> {
                     .await?;
                 dispute_backup::restore_disputes(&*self.backend, caller, body).await
             }
+            (&Method::POST, "/v1/flag-details", _) => {
+                flag_details::get_flag_details(&*self.backend, authorizer, request).await
+            }
+            (_, "/v1/flag-details", _) => Ok(reject_method("POST")),
             (_, "/v1/dispute-backup", _) => Ok(reject_method("GET, HEAD, POST")),
             (&Method::POST, "/v1/loss-acceptances", _) => {
                 let (caller, body) = authorizer

@@ -11,6 +11,7 @@ mod dispute_backup;
 mod disputes;
 mod erasure;
 mod explanations;
+mod flag_details;
 mod flagged_queries;
 mod history;
 mod manifest_approval;

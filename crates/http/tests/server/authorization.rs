@@ -28,6 +28,7 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/statistics-backup",
         "POST /v1/compactions",
         "POST /v1/disputes",
+        "POST /v1/flag-details",
         "PUT /v1/incoming-disputes/0/decision",
         "POST /v1/time-confirmations",
         "POST /v1/rescorings",

@@ -15,6 +15,7 @@ mod config;
 mod confirm_time;
 #[cfg(feature = "testing")]
 mod demo;
+mod details;
 mod dispute;
 mod explain;
 mod export;
@@ -66,6 +67,8 @@ pub enum Command {
     Explain(explain::ExplainArgs),
     /// Save a fraud report, or get, search for, retract or purge reports.
     Report(report::ReportArgs),
+    /// Count an identifier's flaggers by category and recency.
+    Details(details::DetailsArgs),
     /// Dispute the flags on an identifier, or review the disputes about your reports.
     Dispute(dispute::DisputeArgs),
     /// Record whether a payment that you queried has turned out to be fraud.
@@ -136,6 +139,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Screen(args) => screen::run_screen(args),
         Command::Explain(args) => explain::run_explain(args),
         Command::Report(args) => report::run_report(args),
+        Command::Details(args) => details::run_details(args),
         Command::Dispute(args) => dispute::run_dispute(args),
         Command::Outcome(args) => statistics::run_outcome(args),
         Command::Statistics(args) => statistics::run_statistics(args),

@@ -81,6 +81,9 @@ pub struct DeclarationOptions {
     /// Whether this organization also runs an aggregator; it is then nobody's holder
     #[arg(long, value_name = "BOOL")]
     runs_aggregator: Option<bool>,
+    /// Whether others may count its flags by category and recency, once all members agree [default: false]
+    #[arg(long, value_name = "BOOL")]
+    share_details: Option<bool>,
     /// The members that hold its tables, up to 4
     #[arg(
         long,
@@ -115,6 +118,7 @@ impl DeclarationOptions {
             import_identifiers: self.import_identifiers.or(previous.import_identifiers),
             table_capacity: self.table_capacity.or(previous.table_capacity),
             runs_aggregator: self.runs_aggregator.unwrap_or(previous.runs_aggregator),
+            shares_details: self.share_details.unwrap_or(previous.shares_details),
             holders: match self.holders {
                 Some(HolderChoice::Assigned) => None,
                 Some(HolderChoice::None) => Some(NamedHolders::default()),

@@ -24,7 +24,12 @@ impl RelayCalls {
     pub fn create_handler(self: Arc<Self>) -> DisputeHandler {
         Box::new(move |sender, frame| {
             let reply: Reply = decode_frame(frame)?;
-            if reply.notices.len().max(reply.missing_votes.len()) > MAX_LIST_LENGTH {
+            let lengths = [
+                reply.notices.len(),
+                reply.missing_votes.len(),
+                reply.inquiries.len(),
+            ];
+            if lengths.iter().any(|&length| length > MAX_LIST_LENGTH) {
                 return Err(FrameError::Invalid("a list of disputes is too long"));
             }
             if let Some(caller) = self.0.lock().remove(&(sender, reply.request_id)) {

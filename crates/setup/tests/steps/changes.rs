@@ -36,7 +36,7 @@ fn a_review_lists_exactly_the_requested_changes() {
     successor.verify_successor(&genesis).unwrap();
     let added_member = successor.manifest().find_member("new-member").unwrap();
     assert_eq!(added_member.id, MemberId(6));
-    let budget = "OPRF budget 2000000276480 per day and 2000000000000 for imports";
+    let budget = "OPRF budget 2000000276480 per day and 2000000000000 for imports, shares details";
     let addition = format!(
         "add member new-member: fingerprint {}, quotas 12000/48000/250000, {budget}",
         added_member.keys.format_fingerprint()

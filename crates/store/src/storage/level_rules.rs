@@ -40,6 +40,20 @@ impl LevelRules {
         })
     }
 
+    /// Returns the entry from which [`Self::look_up_levels`] computes the level of `token`.
+    pub(crate) fn look_up_entry(
+        &self,
+        state: &State,
+        unix_ms: u64,
+        token: Token,
+    ) -> Option<Features> {
+        // Before the index: see `PendingSchedules::publish_timelines`.
+        let timeline = state.timelines.get(token.to_hash());
+        let mut entries = [state.index.get(&token)];
+        self.visibility.filter_entries(&[token], &mut entries);
+        timeline.project_entry(entries[0], i64::try_from(unix_ms).unwrap_or(i64::MAX))
+    }
+
     /// Writes the levels at `unix_ms`, or at the time of `state` if that is later.
     pub(crate) fn look_up_levels(
         &self,

@@ -5,6 +5,7 @@ mod certificate_expiry;
 mod changes;
 mod committees;
 mod disputes;
+mod flag_details;
 mod joining;
 pub mod load;
 mod mistakes;

@@ -14,6 +14,7 @@ use nilhaven_disputes::{
 };
 use nilhaven_store::{OwnDispute, Receipt, Role, StoreError};
 
+use super::details::AnswerCache;
 use crate::member::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,6 +29,7 @@ struct Exchange {
     cursors: BTreeMap<u8, Cursor>,
     /// The votes that each relay has asked for.
     votes: BTreeMap<u8, Vec<(NoticeId, Vote)>>,
+    answers: AnswerCache,
 }
 
 impl Node {
@@ -103,6 +105,7 @@ impl Node {
                 .zip(replies)
                 .filter_map(|(relay, reply)| Some((relay, reply?))),
         );
+        self.answer_inquiries(&mut exchange.answers, &replies).await;
         self.save_counts(&own_disputes, &replies).await?;
         self.prepare_votes(exchange, &replies, unix_ms).await?;
         self.receive_notices(exchange, &replies).await

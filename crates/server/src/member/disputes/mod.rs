@@ -1,13 +1,19 @@
 //! A member node's disputes as its HTTP server sees them.
 
+mod details;
 mod exchange;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use jiff::Timestamp;
-use nilhaven_api::{Decision, Dispute, DisputeState, Identifier, IncomingDispute, ValidDispute};
+use nilhaven_api::{
+    Decision, Dispute, DisputeState, FlagDetails, Identifier, IncomingDispute, ValidDispute,
+};
 use nilhaven_disputes::{NoticeId, Offer, OfferResult, Reply, Request};
-use nilhaven_http::{DisputeBackend, DisputeError, IncomingDisputeId, ReportError, Unavailable};
+use nilhaven_http::{
+    DetailsError, DisputeBackend, DisputeError, IncomingDisputeId, ReportError, Unavailable,
+};
+use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_protocol::message::Allowance;
 use nilhaven_store::{DisputeOutcome, MatchedDispute, OwnDispute, StoreError};
 
@@ -135,6 +141,13 @@ impl Node {
 }
 
 impl DisputeBackend for Node {
+    async fn get_flag_details(
+        &self,
+        identifier: NormalizedIdentifier,
+    ) -> Result<FlagDetails, DetailsError> {
+        self.inquire_details(identifier).await
+    }
+
     async fn open_dispute(&self, dispute: ValidDispute) -> Result<(Dispute, bool), DisputeError> {
         self.select_write_path(false).await?;
         let mut dispute = self.create_own_dispute(dispute).await?;

@@ -2,10 +2,13 @@ package nilhaven.client;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 
-/** The routes of disputes, and the encoding and decoding of their bodies. */
+/** The routes of disputes and flag details, and the encoding and decoding of their bodies. */
 final class DisputeRequests {
     private DisputeRequests() {
     }
@@ -16,6 +19,11 @@ final class DisputeRequests {
                 .with("identifier", Requests.encodeIdentifier(identifier))
                 .withOptional("review_period_s", reviewPeriod == null ? null : reviewPeriod.toSeconds());
         return Request.of("POST", "/v1/disputes", body, DisputeRequests::decodeDispute);
+    }
+
+    static Request<FlagDetails> forDetails(Identifier identifier) {
+        JsonObject body = JsonObject.EMPTY.with("identifier", Requests.encodeIdentifier(identifier));
+        return Request.of("POST", "/v1/flag-details", body, DisputeRequests::decodeDetails);
     }
 
     static Request<Dispute> forRead(String disputeId) {
@@ -40,6 +48,20 @@ final class DisputeRequests {
         String path = prefix + "after=" + (after == null ? "" : Requests.percentEncode("after", after));
         return Request.of("GET", path, null, body ->
                 new DisputePage<>(body.getList("disputes", decoder), body.getStringOrNull("next_after")));
+    }
+
+    private static FlagDetails decodeDetails(JsonObject body) {
+        JsonObject counts = body.get("categories", JsonObject.class);
+        Map<Category, Integer> categories = new EnumMap<>(Category.class);
+        for (Category category : Category.values()) {
+            categories.put(category, counts.getInt(category.name().toLowerCase(Locale.ROOT)));
+        }
+        return new FlagDetails(
+                body.getInt("member_count"),
+                body.getInt("flagged_by"),
+                Map.copyOf(categories),
+                body.getInt("recent"),
+                body.getInt("unspecified"));
     }
 
     private static Dispute decodeDispute(JsonObject body) {

@@ -225,6 +225,16 @@ public final class NilhavenClient implements AutoCloseable {
         return executeAsync(Requests.forSearch(identifier, after));
     }
 
+    /** Counts the flaggers of {@code identifier} by category and recency. It needs every member. */
+    public FlagDetails getFlagDetails(Identifier identifier) {
+        return execute(DisputeRequests.forDetails(identifier));
+    }
+
+    /** See {@link #getFlagDetails}. */
+    public CompletableFuture<FlagDetails> getFlagDetailsAsync(Identifier identifier) {
+        return executeAsync(DisputeRequests.forDetails(identifier));
+    }
+
     /**
      * Asks every member that flags {@code identifier} to review its reports. Other content under {@code disputeId} is
      * the problem {@code dispute_id_conflict}.

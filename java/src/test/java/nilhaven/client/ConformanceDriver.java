@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -56,6 +57,7 @@ public final class ConformanceDriver {
             case "list_reports" -> listIds(client.listReports());
             case "list_recent_reports" -> listIds(client.listRecentReports());
             case "search_reports" -> listIds(client.searchReports(Responses.decodeIdentifier(fields)));
+            case "get_flag_details" -> describeDetails(client.getFlagDetails(Responses.decodeIdentifier(fields)));
             case "open_dispute" -> describeDispute(client.openDispute(
                     fields.getString("dispute_id"),
                     Responses.decodeIdentifier(fields.get("identifier", JsonObject.class)),
@@ -201,6 +203,19 @@ public final class ConformanceDriver {
         OutcomeTotal total = statistics.falseAlarms();
         long percentage = Math.round(100 * statistics.falseAlarmRate());
         return List.of(total.count(), total.amountsMinor().get("EUR"), percentage);
+    }
+
+    private static JsonObject describeDetails(FlagDetails details) {
+        JsonObject categories = JsonObject.EMPTY;
+        for (Category category : Category.values()) {
+            categories = categories.with(category.name().toLowerCase(Locale.ROOT), details.categories().get(category));
+        }
+        return JsonObject.EMPTY
+                .with("member_count", details.memberCount())
+                .with("flagged_by", details.flaggedBy())
+                .with("categories", categories)
+                .with("recent", details.recent())
+                .with("unspecified", details.unspecified());
     }
 
     private static JsonObject describeDispute(Dispute dispute) {
