@@ -369,9 +369,10 @@ impl State {
             Some(encode_marker(progress.applied).into()),
         ));
         batch.push((RECORDS, PROGRESS_KEY.into(), Some(encode(progress).into())));
-        match batch.len() {
-            ..MIN_PARALLEL_ITEMS => self.database.write_rows(batch),
-            _ => self.database.defer_rows(batch),
+        // A small transaction in an import, such as an audit entry, must not wait for the large ones.
+        match batch.len() >= MIN_PARALLEL_ITEMS || self.database.has_incomplete_write() {
+            true => self.database.defer_rows(batch),
+            false => self.database.write_rows(batch),
         }
     }
 

@@ -1,11 +1,12 @@
-//! Writes one large batch of rows in the background, while the next transaction is applied
+//! Writes large batches of rows in the background, in order, while the next transactions are applied
 //! (journal/design/bulk-import.md).
 //!
 //! Callers cannot observe the delay. A point read checks the deferred rows first, and every other
-//! method completes the deferred write before it starts, or returns that write's error. Like any
+//! method completes the deferred writes before it starts, or returns their error. Like any
 //! unsynced write, a deferred one can be lost in a crash, after which the Raft log replays it.
 
 use std::io;
+use std::iter::successors;
 use std::sync::{Arc, OnceLock, Weak};
 
 use arc_swap::ArcSwapOption;
@@ -18,7 +19,12 @@ use tokio::task::spawn_blocking;
 use super::rewritable::{DatabaseVersion, RewritableDatabase, RowWrite};
 use crate::codec::decode;
 
+/// It evens out transactions of different sizes. A point read searches each.
+const MAX_DEFERRED_WRITES: usize = 4;
+
 struct DeferredWrite {
+    /// The write before this one, until that is complete.
+    previous: ArcSwapOption<DeferredWrite>,
     /// In ascending order of keyspace and key. `None` once the database has them.
     rows: ArcSwapOption<Vec<RowWrite>>,
     /// Weak, so that a background task never keeps the files open after the write.
@@ -32,6 +38,10 @@ impl DeferredWrite {
         // Keeps the deallocation of the rows out of the section for which other callers wait.
         let rows = self.rows.load_full();
         let write = || {
+            if let Some(previous) = self.previous.load_full() {
+                previous.complete()?;
+                self.previous.store(None);
+            }
             if let Some((database, rows)) = self.database.upgrade().zip(rows.as_ref()) {
                 database.write_rows(rows.to_vec())?;
             }
@@ -42,19 +52,22 @@ impl DeferredWrite {
         result.map_err(|error| io::Error::new(error.kind(), error.to_string()))
     }
 
-    /// Returns `Some(None)` if the write deletes the row.
+    /// Returns `Some(None)` if this write or an earlier incomplete one deletes the row.
     fn find_row(&self, keyspace: usize, key: &[u8]) -> Option<Option<Slice>> {
         let rows = self.rows.load();
         let rows = rows.as_ref()?;
         let index = rows.binary_search_by(|row| (row.0, &*row.1).cmp(&(keyspace, key)));
-        Some(rows[index.ok()?].2.clone())
+        match index {
+            Ok(index) => Some(rows[index].2.clone()),
+            Err(_) => self.previous.load().as_ref()?.find_row(keyspace, key),
+        }
     }
 }
 
 /// Every method but [`Self::rewrite_files`] and [`Self::get_storage_key`] blocks.
 pub(super) struct WriteBehindDatabase {
     database: Arc<RewritableDatabase>,
-    /// The only write that can be incomplete. One that has failed is never replaced.
+    /// The newest deferred write. After a failure, every later one fails without writing.
     latest: ArcSwapOption<DeferredWrite>,
 }
 
@@ -66,13 +79,20 @@ impl WriteBehindDatabase {
         }
     }
 
-    /// Like [`Self::write_rows`], but returns once the previous write is complete. `rows` must have
+    /// Like [`Self::write_rows`], but returns once it is one of at most [`MAX_DEFERRED_WRITES`] incomplete ones. `rows` must have
     /// distinct keys, and the caller must exclude other writers of those keys and other deferrals.
     pub(super) fn defer_rows(&self, mut rows: Vec<RowWrite>) -> io::Result<()> {
         // Most rows are in order already, which a stable sort exploits.
         rows.sort_by(|first, second| (first.0, &first.1).cmp(&(second.0, &second.1)));
-        self.complete_write()?;
+        let previous = self.latest.load_full();
+        let writes = successors(previous.clone(), |write| write.previous.load_full());
+        for (age, write) in (1..).zip(writes) {
+            if age >= MAX_DEFERRED_WRITES || write.result.get().is_some() {
+                write.complete()?;
+            }
+        }
         let write = Arc::new(DeferredWrite {
+            previous: ArcSwapOption::new(previous),
             rows: ArcSwapOption::from_pointee(rows),
             database: Arc::downgrade(&self.database),
             result: OnceLock::new(),
@@ -82,6 +102,11 @@ impl WriteBehindDatabase {
             runtime.spawn_blocking(move || write.complete());
         }
         Ok(())
+    }
+
+    /// Returns whether [`Self::write_rows`] would have to wait.
+    pub(super) fn has_incomplete_write(&self) -> bool {
+        (self.latest.load().as_ref()).is_some_and(|write| write.result.get().is_none())
     }
 
     /// Writes `rows` atomically. They are durable after the next [`Self::sync`].
@@ -185,7 +210,7 @@ mod tests {
     fn create_database_with_deferred_rows(directory: &Path) -> WriteBehindDatabase {
         let database = open_database(directory);
         let stored = create_rows(&[("a", Some(1)), ("b", Some(1)), ("c", Some(1))]);
-        database.defer_rows(stored).unwrap();
+        database.write_rows(stored).unwrap();
         let deferred = create_rows(&[("d", Some(2)), ("c", None), ("b", Some(2))]);
         database.defer_rows(deferred).unwrap();
         assert_eq!(database.database.read_value(0, b"b").unwrap(), Some(1u8));
@@ -212,6 +237,37 @@ mod tests {
         database.write_rows(rows).unwrap();
         database.sync().unwrap();
         assert_eq!(read_values(&database), [Some(1), Some(3), None, None]);
+    }
+
+    #[test]
+    fn queued_writes_are_bounded_and_the_newest_row_wins() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = create_database_with_deferred_rows(directory.path());
+        for value in 3..20 {
+            database
+                .defer_rows(create_rows(&[("a", Some(value))]))
+                .unwrap();
+            assert_eq!(
+                read_values(&database),
+                [Some(value), Some(2), None, Some(2)]
+            );
+        }
+        let stored = database.database.read_value(0, b"a").unwrap();
+        assert_eq!(stored, Some(19 - MAX_DEFERRED_WRITES as u8));
+        database.sync().unwrap();
+        assert!(!database.has_incomplete_write());
+        assert_eq!(database.database.read_value(0, b"a").unwrap(), Some(19u8));
+    }
+
+    #[test]
+    fn a_write_that_is_queued_behind_a_failed_one_writes_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = create_database_with_deferred_rows(directory.path());
+        let write = database.latest.load_full().unwrap();
+        database.defer_rows(create_rows(&[("e", Some(3))])).unwrap();
+        (write.result.set(Err(io::ErrorKind::StorageFull.into()))).unwrap();
+        assert!(database.defer_rows(Vec::new()).is_err() && database.sync().is_err());
+        assert_eq!(database.database.read_value::<u8>(0, b"e").unwrap(), None);
     }
 
     #[test]
