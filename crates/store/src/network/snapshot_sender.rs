@@ -10,6 +10,7 @@ use std::time::Duration;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 use openraft::{LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use super::messages::{AppendResponse, RaftMessage};
@@ -63,7 +64,16 @@ impl OpenSnapshots {
             }
             _ => return Ok(None),
         };
-        Ok(disk.run(move || source.lock().read_chunk(&cursor)).await?)
+        let read = move || {
+            let chunk = source.lock().read_chunk(&cursor)?;
+            // The next records are read while these are in transit. A retry needs the index's last chunk.
+            let next_cursor = chunk.as_ref().and_then(|chunk| cursor.advance(chunk));
+            if let (Cursor::Records { .. }, Some(next_cursor)) = (cursor, next_cursor) {
+                spawn_blocking(move || source.lock().prefetch_chunk(next_cursor));
+            }
+            Ok(chunk)
+        };
+        Ok(disk.run(read).await?)
     }
 
     pub(crate) fn close_idle_snapshots(&self, membership: &Membership) {

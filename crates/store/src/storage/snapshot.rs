@@ -110,6 +110,7 @@ pub(crate) struct SnapshotSource {
     index: Option<nilhaven_index::Snapshot>,
     /// The index can be read only once, so its last chunk is kept for a retry, with its number.
     last_index_chunk: Option<(u64, Chunk)>,
+    prefetched: Option<(Cursor, Chunk)>,
     /// A superseded state is deleted when its last reference is dropped.
     state: Arc<State>,
 }
@@ -124,6 +125,7 @@ impl SnapshotSource {
             opening_index: Some(state.open_index_snapshot(applied)?),
             index: None,
             last_index_chunk: None,
+            prefetched: None,
             state,
         })
     }
@@ -140,6 +142,9 @@ impl SnapshotSource {
 
     /// Returns `None` for any chunk of the index but the last one read and the next.
     pub(crate) fn read_chunk(&mut self, cursor: &Cursor) -> io::Result<Option<Chunk>> {
+        if let Some((_, chunk)) = self.prefetched.take().filter(|(at, _)| at == cursor) {
+            return Ok(Some(chunk));
+        }
         match cursor {
             Cursor::Index { chunk_number } => self.read_index_chunk(*chunk_number),
             Cursor::Records { after } => {
@@ -152,6 +157,11 @@ impl SnapshotSource {
                 encode_records(keyspace.decrypt_rows(rows)).map(Some)
             }
         }
+    }
+
+    /// Reads the chunk at `cursor`, a position in the records, for the next [`Self::read_chunk`], which reports any error.
+    pub(crate) fn prefetch_chunk(&mut self, cursor: Cursor) {
+        self.prefetched = (self.read_chunk(&cursor).ok().flatten()).map(|chunk| (cursor, chunk));
     }
 
     /// Returns the whole stream. No chunk may have been read before.
