@@ -20,8 +20,8 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-/// The number of queries over which their rate is measured.
-const SAMPLE_SIZE: usize = 256;
+/// The number of queries over which their rate is measured. The backlog after a short pause must not fill it.
+const SAMPLE_SIZE: usize = 1_024;
 /// The queries per second from which the threads are used. HTTP then takes about a fifth of a core.
 const START_RATE: f64 = 5_000.0;
 /// Connections return once the rate has stayed below half of that for this long.

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// The time between two batches of a busy coordinator. The intervals of steps and frames are fractions of it.
     pub batch_interval_ms: u32,
-    /// The queries per second of a committee from which its busy gateways group their queries by ticks. It is halved
-    /// where nodes share their cores.
+    /// The queries per second of a committee from which its busy gateways group their queries by ticks. They also
+    /// do so at any rate while other processes use much of the nodes' cores.
     pub min_tick_rate: u32,
     /// The queries per second from which a committee with 40 members sends one stream of batches. It falls with the
     /// cube of the members. Slots save an eighth of the CPU time, but add 5 to 15 ms and make more

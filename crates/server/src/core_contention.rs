@@ -77,7 +77,9 @@ pub fn measure_contention_percent(now: Micros) -> u64 {
         return percent;
     }
     let sample = Sample::read(now);
-    let percent = (percent + sample.get_contention_percent(&previous)).div_ceil(2);
+    // A rise counts at once: a burst would otherwise overload the cores before the intervals have grown.
+    let current = sample.get_contention_percent(&previous);
+    let percent = (percent + current).div_ceil(2).max(current);
     LAST.set((sample, percent));
     percent
 }

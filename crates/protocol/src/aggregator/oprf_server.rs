@@ -9,9 +9,7 @@ use nilhaven_manifest::NodeId;
 
 use super::node::AggregatorJobOutput;
 use crate::consortium::GRACE_PERIOD;
-use crate::message::{
-    AggregatorMessage, Allowance, Evaluate, MAX_MERGED_ELEMENTS, Outbox, Rejection,
-};
+use crate::message::{AggregatorMessage, Allowance, Evaluate, Outbox, Rejection};
 use crate::node::{Job, JobKind};
 use crate::time::Micros;
 use crate::timing::MAX_MARGIN;
@@ -115,17 +113,19 @@ impl OprfServer {
         }
     }
 
-    /// Moves the queued requests into jobs that are small enough to run side by side.
+    /// Moves the queued requests into jobs that are small enough to run side by side. A job takes no further
+    /// request once it has `job_size` elements.
     pub fn start_jobs<S>(
         &mut self,
         jobs: &mut VecDeque<Job<AggregatorJobOutput<S>>>,
+        job_size: usize,
         queued_at: Micros,
     ) {
         for (queue, is_bulk) in self.queues.iter_mut().zip([false, true]) {
             while let Some(roster) = queue.requests.front().map(|request| request.message.roster) {
                 let (mut requests, mut element_count) = (Vec::new(), 0);
                 while let Some(request) = queue.requests.pop_front_if(|request| {
-                    request.message.roster == roster && element_count < MAX_MERGED_ELEMENTS
+                    request.message.roster == roster && element_count < job_size
                 }) {
                     element_count += request.message.elements.len();
                     requests.push(request);

@@ -84,7 +84,7 @@ impl Ticks {
         let group = self.groups.entry(committee).or_default();
         if group.tickets.is_empty() {
             // A query that would stay alone gains nothing by waiting, and may miss its slot.
-            if self.mean_gap > MIN_MARGIN {
+            if self.mean_gap > MIN_MARGIN + context.pacing.get_contention_growth() {
                 return false;
             }
             let margin = self.evaluation_margin.get();

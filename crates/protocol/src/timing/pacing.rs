@@ -1,7 +1,8 @@
 //! The intervals at which nodes step, and send frames and batches.
 
 use super::schedule::MAX_SLOT_LENGTH;
-use super::{GATEWAY_TIMEOUT, HEARTBEAT_INTERVAL, MAX_SLACK, MIN_MARGIN};
+use super::{GATEWAY_TIMEOUT, HEARTBEAT_INTERVAL, MAX_SLACK, MIN_MARGIN, SMALL_CONSORTIUM_SIZE};
+use crate::message::MAX_MERGED_ELEMENTS;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::tuning::Tuning;
 
@@ -14,8 +15,6 @@ const BASE_MEMBER_COUNT: f64 = 40.0;
 const SLOT_LENGTH_EXPONENT: f64 = 0.4;
 /// The mean number of queries in a slot below which slots would save few batches.
 const MIN_QUERIES_PER_SLOT: u64 = 4;
-/// The percentage of the cores that other processes use, from which a node shares its machine with other nodes.
-const SHARED_CONTENTION_PERCENT: f64 = 25.0;
 /// A rotation ends only once its conditions are missed by this factor.
 const ROTATION_HYSTERESIS: f64 = 1.25;
 /// The spare time that slots leave for the opening's margin and for hedges.
@@ -25,7 +24,7 @@ const SLOT_RESERVED_TIME: Micros = 5 * MIN_MARGIN;
 const SCARCE_CORE_WAITS: [Micros; 2] = [100, 300];
 /// The same for the percentage of the cores that other processes use. With many cores, waits only grow
 /// at about 80%, when queries already miss their deadline (journal/measurements/scarce-cores.md).
-const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [45, 70];
+const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [30, 70];
 /// The spare time that no interval may use.
 const RESERVED_TIME: Micros = 2 * MIN_MARGIN;
 
@@ -123,8 +122,9 @@ impl Pacing {
     /// Returns how long a gateway may work on a query that has passed through `node_count` nodes of its
     /// member. At each, the request may have waited for a step, and both it and the answer for the thread.
     pub fn get_gateway_timeout(&self, node_count: Micros) -> Micros {
-        GATEWAY_TIMEOUT
-            - (node_count * (self.get_member_interval() + 4 * self.waits.input)).min(MAX_SLACK)
+        // A longer interval makes each step longer, but that work is part of the interval.
+        let thread_wait = (4 * self.waits.input).saturating_sub(self.get_contention_growth() / 2);
+        GATEWAY_TIMEOUT - (node_count * (self.get_member_interval() + thread_wait)).min(MAX_SLACK)
     }
 
     /// Returns the configured batch interval, or down to an eighth of it where the links leave little spare time.
@@ -143,7 +143,11 @@ impl Pacing {
         self.interpolate_growth(self.waits.core, SCARCE_CORE_WAITS)
     }
 
-    fn get_contention_growth(&self) -> Micros {
+    /// Returns 0 while other processes leave the node's cores idle, and up to the base interval while they use most.
+    ///
+    /// They are then probably other nodes, so work that this node causes elsewhere delays it too
+    /// (journal/design/load-amplification.md).
+    pub fn get_contention_growth(&self) -> Micros {
         self.interpolate_growth(self.waits.contention_percent, SCARCE_CONTENTION_PERCENTS)
     }
 
@@ -151,21 +155,26 @@ impl Pacing {
         self.get_base_interval() * (signal.clamp(low, high) - low) / (high - low)
     }
 
+    /// Returns whether other processes use so much of the cores that the node's own requests would slow them.
+    pub fn has_contended_cores(&self) -> bool {
+        self.get_contention_growth() > self.get_base_interval() / 4
+    }
+
     /// Returns whether cores are so scarce that optional work would soon cause a queue.
     pub fn lacks_idle_cores(&self) -> bool {
-        self.get_growth() > self.get_base_interval() / 2
+        self.has_contended_cores() || self.get_wait_growth() > self.get_base_interval() / 2
     }
 
     /// Returns the detour that a query may take so that fewer coordinators send batches. It is 0 unless cores are scarce.
     pub fn get_concentration_time(&self) -> Micros {
-        self.get_growth()
+        self.get_wait_growth().max(3 * self.get_contention_growth())
     }
 
     /// Returns the time between two steps of a busy member node.
     pub fn get_member_interval(&self) -> Micros {
         // Slots already take spare time, and their inputs come in a few bursts, so longer steps save little.
-        let divisor = if self.slot_length > 0 { 4 } else { 1 };
-        let growth = (2 * self.get_wait_growth()).max(3 * self.get_contention_growth() / divisor);
+        let quarters = if self.slot_length > 0 { 3 } else { 16 };
+        let growth = (2 * self.get_wait_growth()).max(quarters * self.get_contention_growth() / 4);
         (self.get_base_interval() + growth) / 8
     }
 
@@ -173,6 +182,19 @@ impl Pacing {
     pub fn get_aggregator_interval(&self) -> Micros {
         let growth = (2 * self.get_wait_growth()).max(self.get_contention_growth());
         (self.get_base_interval() + growth) / 16
+    }
+
+    /// Returns how much longer than the learned margin a coordinator waits before it hedges a member. On contended
+    /// cores, a late answer has more likely waited for a core than stalled, and a hedge lengthens such waits. It is 0 in a
+    /// large consortium, where nearly every batch meets a real stall.
+    pub fn get_hedge_delay(&self, member_count: usize) -> Micros {
+        self.get_contention_growth() * Micros::from(member_count <= SMALL_CONSORTIUM_SIZE)
+    }
+
+    /// Returns the elements from which an OPRF server's job takes no further request. Small jobs run side by side,
+    /// which needs idle cores, and each leaves part of a vector empty.
+    pub fn get_evaluation_job_size(&self) -> usize {
+        MAX_MERGED_ELEMENTS * if self.has_contended_cores() { 2 } else { 1 }
     }
 
     /// Returns the mean time between two frames of a busy link, unless they are urgent.
@@ -183,12 +205,13 @@ impl Pacing {
     }
 
     /// Returns [`Status::tick_interval`](crate::message::Status::tick_interval) for a committee with `query_rate`
-    /// queries per second: 0 up to `min_tick_rate`, and the base interval from twice that. Both rates are
-    /// halved on shared cores, where all nodes' CPU time adds up.
+    /// queries per second: 0 up to `min_tick_rate`, and the base interval from twice that. On shared cores all
+    /// nodes' CPU time adds up, so ticks also grow with the contention. The rate alone would shorten them as soon as
+    /// gateways refuse queries.
     pub fn get_tick_interval(&self, query_rate: u64) -> u16 {
-        let is_shared = self.waits.contention_percent as f64 >= SHARED_CONTENTION_PERCENT;
-        let min_rate = (self.min_tick_rate / if is_shared { 2 } else { 1 }).max(1);
-        let interval = self.interpolate_growth(query_rate, [min_rate, 2 * min_rate]);
+        let min_rate = self.min_tick_rate.max(1);
+        let interval = (self.interpolate_growth(query_rate, [min_rate, 2 * min_rate]))
+            .max(3 * self.get_contention_growth() / 2);
         interval.try_into().unwrap_or(u16::MAX)
     }
 
@@ -255,7 +278,7 @@ mod tests {
 
     #[test]
     fn steps_grow_with_the_load_of_other_processes_before_a_thread_waits() {
-        let intervals = [45, 55, 70, 100].map(|contention_percent| {
+        let intervals = [30, 46, 70, 100].map(|contention_percent| {
             let mut pacing = Pacing::new(&Tuning::default());
             pacing.observe_waits(ThreadWaits {
                 contention_percent,
@@ -267,16 +290,16 @@ mod tests {
                 pacing.get_frame_interval(),
             ]
         });
-        let longest = [4_000, 1_000, 2_000];
+        let longest = [5_000, 1_000, 2_000];
         assert_eq!(
             intervals,
-            [[1_000, 500, 4_000], [2_200, 700, 3_200], longest, longest]
+            [[1_000, 500, 4_000], [2_600, 700, 3_200], longest, longest]
         );
     }
 
     #[test]
-    fn steps_in_a_rotation_grow_a_quarter_as_much_with_other_processes() {
-        let intervals = [45, 65, 78].map(|contention_percent| {
+    fn steps_in_a_rotation_grow_less_with_other_processes() {
+        let intervals = [30, 62, 78].map(|contention_percent| {
             let mut pacing = Pacing::new(&Tuning::default());
             pacing.slot_length = 8 * MILLISECOND;
             pacing.observe_waits(ThreadWaits {
@@ -290,15 +313,51 @@ mod tests {
 
     #[test]
     fn ticks_start_above_the_ordinary_peak_and_grow_to_the_base_interval() {
-        let mut pacing = Pacing::new(&Tuning::default());
+        let pacing = Pacing::new(&Tuning::default());
         let intervals = [17_000, 40_000, 60_000, 90_000].map(|rate| pacing.get_tick_interval(rate));
         assert_eq!(intervals, [0, 0, 4_000, 8_000]);
-        pacing.observe_waits(ThreadWaits {
-            contention_percent: 40,
-            ..ThreadWaits::default()
+    }
+
+    fn create_contended_pacing(contention_percent: u64, input: Micros) -> Pacing {
+        let mut pacing = Pacing::new(&Tuning::default());
+        let waits = ThreadWaits {
+            input,
+            core: 0,
+            contention_percent,
+        };
+        (0..500).for_each(|_| pacing.observe_waits(waits));
+        pacing
+    }
+
+    #[test]
+    fn ticks_on_contended_cores_do_not_shrink_with_the_admitted_rate() {
+        for (contention_percent, expected) in
+            [(30, [0, 4_000]), (50, [6_000; 2]), (80, [12_000; 2])]
+        {
+            let pacing = create_contended_pacing(contention_percent, 0);
+            let intervals = [17_000, 60_000].map(|rate| pacing.get_tick_interval(rate));
+            assert_eq!(intervals, expected, "{contention_percent}%");
+        }
+    }
+
+    #[test]
+    fn aggregators_delay_hedges_and_merge_jobs_only_on_contended_cores() {
+        let settings = [30, 70].map(|contention_percent| {
+            let pacing = create_contended_pacing(contention_percent, 0);
+            (
+                [40, 400].map(|member_count| pacing.get_hedge_delay(member_count)),
+                pacing.get_evaluation_job_size(),
+            )
         });
-        let intervals = [17_000, 30_000, 40_000].map(|rate| pacing.get_tick_interval(rate));
-        assert_eq!(intervals, [0, 4_000, 8_000], "on shared cores");
+        assert_eq!(settings, [([0, 0], 64), ([8_000, 0], 128)]);
+    }
+
+    #[test]
+    fn a_gateway_reserves_time_for_long_steps_but_not_for_work_within_its_interval() {
+        let get_reserved_time =
+            |input| GATEWAY_TIMEOUT - create_contended_pacing(70, input).get_gateway_timeout(2);
+        assert_eq!([0, 1_000].map(get_reserved_time), [10_000; 2]);
+        assert_eq!(get_reserved_time(4_000), MAX_SLACK);
     }
 
     #[test]

@@ -63,6 +63,8 @@ impl Rate {
 /// admissions by itself, and the window shrinks above the target delay and grows below it.
 pub(crate) struct CongestionController {
     pub filter: Arc<AdmissionFilter>,
+    /// See [`Pacing::has_contended_cores`](super::Pacing::has_contended_cores).
+    pub has_contended_cores: bool,
     target: Micros,
     window: Option<Window>,
     background_rate: BackgroundRate,
@@ -102,6 +104,7 @@ impl CongestionController {
             )),
             target: Micros::from(tuning.max_standing_delay_ms) * MILLISECOND,
             window: None,
+            has_contended_cores: false,
             background_rate: BackgroundRate::default(),
             evaluation_delay: StandingDelay::default(),
             step_wait: 0,
@@ -267,6 +270,7 @@ impl CongestionController {
             used_size: (std::mem::take(&mut self.peak_count) as f64).max(rate * path_seconds),
             usual_size: usual_rate * path_seconds,
             has_refused: self.filter.take_refusal(),
+            has_contended_cores: self.has_contended_cores,
         };
         let is_fatal = is_surge && queue_delay as f64 > FATAL_LOAD * self.target as f64;
         if let Some(window) = &mut self.window {

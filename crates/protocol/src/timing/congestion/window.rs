@@ -14,6 +14,9 @@ const WINDOW_LIFETIME: Micros = SECOND / 2;
 const MAX_GROWTH: f64 = 0.12;
 /// The least growth of a larger window that is full and below the target delay.
 const MIN_PROBE_GROWTH: f64 = 0.002;
+/// The same on contended cores, once no query has timed out for a deadline. The long intervals there are a standing
+/// delay that no window removes, so the delay says little about the spare capacity.
+const CONTENDED_PROBE_GROWTH: f64 = 0.015;
 /// The most such growth. Some queues give no warning before they are saturated.
 const MAX_PROBE_GROWTH: f64 = 0.05;
 /// The fraction by which an update shrinks the window for each target of delay beyond the first.
@@ -37,6 +40,7 @@ pub(super) struct Feedback {
     /// A size that suffices for the rate that was served before the overload.
     pub usual_size: f64,
     pub has_refused: bool,
+    pub has_contended_cores: bool,
 }
 
 pub(super) struct Window {
@@ -48,6 +52,8 @@ pub(super) struct Window {
     started_at: Micros,
     /// When the window or its pacer was last used up.
     full_at: Micros,
+    /// The last update with timeouts.
+    timed_out_at: Micros,
     /// Whether the window has yet to reach the capacity.
     is_in_slow_start: bool,
 }
@@ -60,6 +66,7 @@ impl Window {
             expires_at: now + WINDOW_LIFETIME,
             started_at: now,
             full_at: now,
+            timed_out_at: now,
             is_in_slow_start: true,
         }
     }
@@ -95,6 +102,14 @@ impl Window {
         if self.is_in_slow_start && feedback.has_refused && !has_timeouts {
             change = change.max(MAX_PROBE_GROWTH);
         }
+        if has_timeouts {
+            self.timed_out_at = now;
+        } else if feedback.has_contended_cores
+            && feedback.has_refused
+            && now >= self.timed_out_at + QUERY_DEADLINE
+        {
+            change = change.max(CONTENDED_PROBE_GROWTH);
+        }
         if headroom < 0.5 {
             change -= TIMEOUT_GAIN * feedback.timeout_fraction;
         }
@@ -105,5 +120,37 @@ impl Window {
         });
         self.is_in_slow_start &= change > -SLOW_START_SHRINKAGE;
         self.size = (self.size * (1.0 + change)).max(MIN_WINDOW);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns by how much a full window above the target delay grows in the second after an overload.
+    fn measure_growth(has_contended_cores: bool, timeout_fraction: f64) -> f64 {
+        let mut window = Window::new(100.0, 0);
+        let mut feedback = Feedback {
+            load: 1.1,
+            timeout_fraction: 0.5,
+            used_size: f64::MAX,
+            usual_size: 0.0,
+            has_refused: true,
+            has_contended_cores,
+        };
+        window.adjust_size(&feedback, SECOND);
+        let initial_size = window.size;
+        feedback.timeout_fraction = timeout_fraction;
+        for index in 1..=40 {
+            window.adjust_size(&feedback, SECOND + index * SECOND / 40);
+        }
+        window.size / initial_size
+    }
+
+    #[test]
+    fn a_window_on_contended_cores_grows_despite_its_delay_unless_queries_time_out() {
+        assert!(measure_growth(true, 0.0) > 1.5);
+        assert!(measure_growth(true, 0.01) < 1.0);
+        assert_eq!(measure_growth(false, 0.0), 1.0);
     }
 }
