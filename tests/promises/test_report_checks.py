@@ -124,3 +124,20 @@ def test_export_must_hold_every_acknowledged_write(builder, live, retracted, exp
     probes = {f"probe-{index}": [builder.probes[0]] for index in range(4)}
     builder.history.exports.append(Export(2, "node", probes | live, retracted))
     assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize(
+    ("time_s", "flagged_by", "category_count", "expected"),
+    [
+        (21, 0, 0, set()),
+        (26, 1, 1, set()),
+        (26, 0, 0, {"wrong_details"}),
+        (26, 1, 0, {"wrong_details"}),
+    ],
+)
+def test_details_count_every_visible_report(builder, time_s, flagged_by, category_count, expected):
+    builder.add_write(20, "created")
+    document = {"flagged_by": flagged_by, "recent": 0, "unspecified": 0}
+    document["categories"] = {"mule_account": category_count}
+    builder.add_exchange("details", 6, "subject", ["subject"], time_s, 200, document)
+    assert builder.list_broken_rules() == expected

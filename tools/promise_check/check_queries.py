@@ -44,6 +44,7 @@ DOCUMENTED_RESPONSES = {
     | {(200, "verdict"), (200, "too_few_responders"), (200, "quorum_unreachable")}
     | {(200, "overloaded"), (409, "conflict"), (410, "query_expired")}
     | {(422, "query_id_in_future"), (429, "quota_exceeded"), (503, "not_ready")},
+    "details": WRITE_ERRORS | {(200, "counted"), (503, "details_incomplete")},
     # A batch gives every outcome with status 200.
     "save": WRITE_ERRORS
     | {(201, "created"), (200, "created"), (200, "duplicate"), (200, "retracted")}

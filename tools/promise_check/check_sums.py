@@ -4,7 +4,7 @@ from .check_queries import Answer
 from .check_sets import apply_cohort_rule, check_differencing, find_chosen_decisions
 from .cluster import MAX_LEVEL
 from .findings import Findings
-from .history import Decision, History, Setup
+from .history import Decision, Exchange, History, Setup
 from .probes import decode_counted_members, list_probes
 from .report_model import Report
 
@@ -53,6 +53,20 @@ class SumChecker:
                 f"{answer.document['query_id']} with counted={sorted(counted)} {covered=}"
             )
             self._findings.add_violation("P4", rule, answer.start_s, evidence)
+
+    def check_details(self, exchange: Exchange) -> None:
+        """Details count every member. All reports of a run are old, and of one category."""
+        document, identifier = exchange.parse_body(), exchange.key
+        answer = Answer(exchange.member, [], document, exchange.sent_s, exchange.received_s)
+        allowed = {0}
+        for reports in self._reports.get(identifier, {}).values():
+            levels = compute_levels(identifier, reports, answer)
+            allowed = {count + bool(level) for count in allowed for level in levels}
+        flagged_by = document["flagged_by"]
+        explained_count = sum(document["categories"].values()) + document["unspecified"]
+        if flagged_by not in allowed or explained_count != flagged_by or document["recent"]:
+            evidence = f"{identifier} has {document}, expected flagged_by in {allowed}"
+            self._findings.add_violation("P4", "wrong_details", exchange.sent_s, evidence)
 
 
 def compute_levels(identifier: str, reports: list[Report], answer: Answer) -> set[int]:
@@ -121,4 +135,7 @@ def check_sums(
             checker.check_answer(answer, counted, decision.covered if decision else [])
         if decision and not matches_decision(setup, answer, counted, decision):
             findings.add_violation("P2", "decision_differs", answer.start_s, [answer, decision])
+    for exchange in history.exchanges:
+        if (exchange.operation, exchange.status) == ("details", 200):
+            checker.check_details(exchange)
     check_differencing(setup, sets_by_querier, findings)

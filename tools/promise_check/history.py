@@ -69,7 +69,7 @@ def parse_content(record: dict[str, Any]) -> Content:
 class Exchange:
     """One request to one node, with its response."""
 
-    operation: str  # query, save, stage, commit, amend, set_level, decide, retract or read
+    operation: str  # query, details, save, stage, commit, amend, set_level, decide, retract or read
     member: int
     node: str
     key: str  # the query ID, payment ID or report ID
@@ -105,6 +105,8 @@ class Exchange:
             return "committed" if document["committed"] else "pending"
         if "decision" in document:
             return "decided"
+        if "categories" in document:
+            return "counted"
         names = ("code", "outcome", "state", "cause", "status")
         outcome = next((str(document[name]) for name in names if name in document), "malformed")
         return "conflict" if outcome.endswith("_conflict") else outcome

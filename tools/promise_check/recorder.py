@@ -126,6 +126,11 @@ class Recorder:
         exchange.requires_complete = requires_complete
         return exchange
 
+    async def ask_details(self, node: Node, subject: str) -> None:
+        document = {"identifier": encode_identifiers([subject])[0]}
+        response = await self.client.send_request(node, "POST", "/v1/flag-details", document)
+        self._record_exchange("details", node, subject, [subject], response)
+
     async def save_report(self, node: Node, report_id: str, content: Content) -> Exchange:
         document = encode_report(report_id, content)
         response = await self.client.send_request(node, "POST", "/v1/reports", document)

@@ -339,7 +339,7 @@ class Workload:
                 await self._sleep_randomly(RETRY_DELAY_S)
 
     async def _run_query_case(self) -> None:
-        cases = {"plain": 60, "payment": 5, "race": 10, "conflict": 5, "repeat": 20}
+        cases = {"plain": 60, "payment": 5, "race": 10, "conflict": 5, "repeat": 20, "details": 2}
         (case,) = self._random.choices(list(cases), list(cases.values()))
         if case == "repeat" and self._sent_queries:
             window = self._random.choice([self._sent_queries[-500:], self._sent_queries])
@@ -347,6 +347,10 @@ class Workload:
             return
         member = self._random.randrange(self._setup.member_count)
         key, identifiers = self.create_query_id(), self._select_identifiers()
+        if case == "details":
+            subject = identifiers[min(len(self.probes), len(identifiers) - 1)]
+            await self._recorder.ask_details(self.select_node(member), subject)
+            return
         if case == "payment":
             created_at = datetime.fromtimestamp(read_clock(), UTC).isoformat()
             key = f"{PAYMENT_PREFIX}{created_at}@{self._create_name('p')}"
