@@ -141,3 +141,15 @@ would need about 35,000 frames/s and 1.6 Gbit/s, or 140% of it. With 1,000 membe
 | noisy machines, slots of 36 ms, 500/s; 2,000/s | .79; .03 | .08; 0 |
 
 So 1,000 members need the fan-out of a batch to be spread over several machines, which is not built.
+
+## Real processes
+
+`400-members.toml` at 2,000/s for 5 to 8 s, release builds, on 24 cores of a machine that builds were using. No run had a violation. **No run was undisturbed, so the target is not shown.**
+
+| build | stolen cores | verdicts | complete | CPU, µs |
+|---|---|---|---|---|
+| before the feedback loops were fixed | 0, 0.8 | .896, .798 | .82, .76 | 6,170, 7,280 |
+| after | 3.2, 1.6, 1.6 | .9998, .924, .954 | .78, .77, .79 | 7,030, 7,130, 6,830 |
+| after, while builds took 14 of the 24 cores | 0 | .09, .01 | 0, .02 | |
+
+In the last row, covers expired because publishing got no core, and a third of the submissions had no slot, probably after false suspicions. Takeovers send their batches without regard to the limit of extra ones.

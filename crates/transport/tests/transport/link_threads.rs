@@ -40,7 +40,8 @@ async fn wait_for_events(poller: &mut Poller, events: &mut EventsByPeer, count_p
     }
 }
 
-async fn exchange_frames(delay: Duration) {
+/// With `is_busy`, the poller counts as busy in two rounds of three, and at the end.
+async fn exchange_frames(delay: Duration, is_busy: bool) {
     let authorities = Authorities::generate();
     let mut config = authorities.build_config(AGGREGATOR);
     let faults = config
@@ -69,6 +70,7 @@ async fn exchange_frames(delay: Duration) {
 
     // No round waits for the previous one, so turns meet connections that a thread still has.
     for round in 0..ROUND_COUNT {
+        poller.set_caller_busy(is_busy && round % 3 > 0);
         for peer in &peers {
             assert!(peer.endpoint.send(AGGREGATOR, create_frame(round).into()));
             assert!(poller.send_frame(peer.id, create_frame(round), None));
@@ -103,7 +105,8 @@ async fn exchange_frames(delay: Duration) {
 
 #[test]
 fn link_threads_keep_each_peers_frames_in_order_up_to_its_disconnection() {
-    for delay in [Duration::ZERO, Duration::from_millis(2)] {
+    for (delay_ms, is_busy) in [(0, false), (2, false), (0, true), (2, true)] {
+        let delay = Duration::from_millis(delay_ms);
         let thread_count = Arc::new(AtomicUsize::new(0));
         let counter = Arc::clone(&thread_count);
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -111,7 +114,8 @@ fn link_threads_keep_each_peers_frames_in_order_up_to_its_disconnection() {
             .on_thread_start(move || _ = counter.fetch_add(1, Relaxed))
             .build()
             .unwrap();
-        let exchange = async { tokio::time::timeout(TIMEOUT, exchange_frames(delay)).await };
+        let exchange =
+            async { tokio::time::timeout(TIMEOUT, exchange_frames(delay, is_busy)).await };
         runtime.block_on(exchange).unwrap();
         assert!(thread_count.load(Relaxed) > 0);
     }
