@@ -40,9 +40,15 @@ Timers in the apply show, for each report: 5 to 7 µs to apply it, and 8 to 10 �
 at about 220,000 identifiers/s on this machine. The two overlap only between large transactions: a small one, such as an audit entry, first waits for the previous write. The apply waits 4 µs of each report for it.
 
 The next step is to collect large transactions for a second or two, and ingest them as one sorted table. That skips the journal and the memtable, but `records` and `changes` would no longer be written atomically,
-and every scan would force a flush. Nothing was run above 25 million; at 330 million the Bloom filters exceed the 32 MiB cache sixfold.
+and every scan would force a flush. At 330 million the Bloom filters exceed the 32 MiB cache sixfold.
 
 Not built either: snapshots that resume, saves during the disk replacement of a group of three, erasure without a rewrite of the store, and `backup --follow`.
+
+## A queue of deferred writes
+
+Up to four writes are now deferred, and a small transaction joins the queue instead of waiting. Release builds imported 3 million identifiers into a store of 14 million, alternating:
+26.5, 28.1 and 27.5 s before, and 25.8, 25.7 and 25.0 s after. **I expected nearly twice the rate, and got 7%**, or 118,000/s. In a run with timers on a busy machine, the apply and the commit took 32 of 37 s,
+and the writer 23, so both must halve for the target. The rate is [about the same at 100 million](two-billion-reports.md#the-largest-member).
 
 ## Proofs instead of trust
 
