@@ -43,6 +43,18 @@ pub(crate) fn get_publishing_manifest(
     }
 }
 
+/// Returns whether some approved version counts the same members as `manifest`. A sum over all of them
+/// depends on nothing else that needs an approval.
+pub(crate) fn has_approved_members<S>(versions: &Versions<S>, manifest: &Manifest) -> bool {
+    (1..=versions.get_newest().manifest.version)
+        .rev()
+        .filter(|number| !versions.unapproved.contains(number))
+        .filter_map(|number| versions.get(number))
+        .any(|version| {
+            (version.consortium.manifest.list_counted_ids()).eq(manifest.list_counted_ids())
+        })
+}
+
 pub(crate) struct ApprovalState {
     member: MemberId,
     directory: PathBuf,
@@ -117,6 +129,7 @@ impl ApprovalState {
 #[cfg(test)]
 mod tests {
     use nilhaven_manifest::testing::generate_consortium;
+    use nilhaven_protocol::consortium::{Consortium, Version};
 
     use super::*;
 
@@ -130,6 +143,29 @@ mod tests {
             })
         });
         versions.take(3).map(SignedManifest::new).collect()
+    }
+
+    #[test]
+    fn unapproved_version_has_approved_members_unless_it_changes_them() {
+        let mut chain = Vec::from_iter(
+            create_chain()
+                .iter()
+                .map(|signed| signed.manifest().clone()),
+        );
+        chain[2].members.pop();
+        chain[2].reassign_cohorts();
+        let create_version = |index: usize| Version {
+            consortium: Consortium::new(chain[index].clone()),
+            secrets: (),
+            installed_at: None,
+        };
+        let mut versions = Versions::new(create_version(0));
+        (1..3).for_each(|index| versions.insert(create_version(index)));
+        versions.unapproved = [2, 3].into();
+        assert!(has_approved_members(&versions, &chain[1]));
+        assert!(!has_approved_members(&versions, &chain[2]));
+        versions.unapproved = [2].into();
+        assert!(has_approved_members(&versions, &chain[2]));
     }
 
     #[test]

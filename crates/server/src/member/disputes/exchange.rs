@@ -15,6 +15,7 @@ use nilhaven_disputes::{
 use nilhaven_store::{OwnDispute, Receipt, Role, StoreError};
 
 use super::details::AnswerCache;
+use crate::manifest_approval::has_approved_members;
 use crate::member::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -236,7 +237,7 @@ impl Node {
         let create_vote = |(id, receipt): (NoticeId, Option<Receipt>)| {
             let Receipt { notice, ballot, .. } = receipt?;
             let version = (versions.get(notice.manifest_version))
-                .filter(|_| !versions.unapproved.contains(&notice.manifest_version))?;
+                .filter(|version| has_approved_members(&versions, &version.consortium.manifest))?;
             Some((id, ballot?.mask(&notice, &version.secrets)?))
         };
         let votes = BTreeMap::from_iter(ids.into_iter().zip(receipts).filter_map(create_vote));
