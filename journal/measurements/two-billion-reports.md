@@ -67,4 +67,7 @@ The stores had no look-ahead cursor, like those of release 0.5.0. Scheduling 3.5
 Each relay then kept sending 480 of its 500 Mbit/s without any query, dropped 50 payloads a second, and members withdrew hundreds of times. Every member rotated its shards at four times the idle speed,
 so the changes since its first shards had doubled its budget twice; the scheduling is the likely source. It had not ended after 12 minutes. A restart of the members, which resets the budgets, left 70 Mbit/s for each relay, and no further withdrawal.
 
+By the budget's rule, two doublings stayed for two windows of 15 minutes, and the last for 30 more. Those that a first delta needs now end as soon as the changes fit, since they say nothing about later ones. In the budget's unit test,
+four times the idle traffic falls to twice within 9 minutes, and to idle within 17. **This shortens the saturation and does not prevent it**, and was not run on a cluster. If changes continue to overflow the delta, the windows apply as before.
+
 Not built: delaying the first shards until the cursor has caught up, or limiting the doublings by what the relays have left.

@@ -15,9 +15,21 @@ pub(super) struct ChangeBudget {
     window_ends_at: Micros,
     /// The most changes that a delta of the current window had.
     peak_change_count: usize,
+    /// Whether only the changes during a build of all shards have needed the doublings. Many owners build at once
+    /// after an upgrade, and whole windows would fill the relays (journal/measurements/two-billion-reports.md).
+    is_backlog: bool,
 }
 
 impl ChangeBudget {
+    /// Creates the budget of an owner that builds all shards. The doublings that its first delta needs end as
+    /// the rotation removes those changes.
+    pub fn for_rebuild() -> Self {
+        Self {
+            is_backlog: true,
+            ..Self::default()
+        }
+    }
+
     /// Returns the capacity of the delta for `change_count` changes, at most `max_delta_capacity`.
     pub fn fit_changes(
         &mut self,
@@ -28,10 +40,17 @@ impl ChangeBudget {
     ) -> usize {
         self.peak_change_count = self.peak_change_count.max(change_count);
         let is_overflow = change_count > layout.delta_capacity << self.doubling_count;
-        if is_overflow || now >= self.window_ends_at {
+        let is_first = self.window_ends_at == 0;
+        self.is_backlog &= is_first || (!is_overflow && now < self.window_ends_at);
+        // A quarter of the halved delta stays free for new changes.
+        let fits_half = 8 * change_count <= (3 * layout.delta_capacity) << self.doubling_count;
+        let is_shrinking = self.is_backlog && self.doubling_count > 0 && fits_half;
+        if is_overflow || is_shrinking || now >= self.window_ends_at {
             self.doubling_count = if is_overflow {
                 let factor = change_count.div_ceil(layout.delta_capacity);
                 factor.next_power_of_two().ilog2()
+            } else if is_shrinking {
+                self.doubling_count - 1
             } else {
                 self.compute_sufficient_count(layout)
             };
@@ -65,11 +84,11 @@ mod tests {
 
     const HOUR_S: usize = 3_600;
 
-    /// Returns the entries that an owner of `token_count` tokens sends in each second, shards included.
+    /// Returns the entries that an owner of `token_count` tokens sends in each second after a rebuild, shards included.
     fn simulate_owner(token_count: u64, count_changes: impl Fn(usize) -> f64) -> Vec<usize> {
         let sizing = Sizing::default();
         let layout = sizing.compute_layout(token_count);
-        let mut budget = ChangeBudget::default();
+        let mut budget = ChangeBudget::for_rebuild();
         let mut shards = vec![0.0; layout.shard_count.into()];
         let (mut next_shard, mut rotated_at) = (0, 0);
         let simulate_second = |second| {
@@ -106,6 +125,32 @@ mod tests {
                 assert!(entries[HOUR_S..].iter().all(|&count| count == idle));
             }
         }
+    }
+
+    /// Returns the traffic, in multiples of the idle one, of a large owner whose first delta needs two doublings.
+    fn simulate_backlog() -> Vec<f64> {
+        let entries = simulate_owner(50_000_000, |second| f64::from(second == 0) * 50_000.0);
+        let idle = entries[entries.len() - 1] as f64;
+        entries.iter().map(|&count| count as f64 / idle).collect()
+    }
+
+    #[test]
+    fn changes_during_a_rebuild_raise_the_traffic_only_until_they_fit() {
+        let factors = simulate_backlog();
+        assert!(factors[0] > 3.9);
+        assert!(factors[9 * 60..].iter().all(|&factor| factor < 2.1));
+        assert!(factors[17 * 60..].iter().all(|&factor| factor == 1.0));
+    }
+
+    /// With 2 billion identifiers, four times the idle traffic has filled the relays' default bandwidth.
+    #[test]
+    #[should_panic(expected = "times the idle traffic")]
+    fn known_issue_changes_during_the_first_build_multiply_the_traffic() {
+        let factor = simulate_backlog().into_iter().fold(0.0, f64::max);
+        assert!(
+            factor < 2.1,
+            "the owner sends {factor:.1} times the idle traffic"
+        );
     }
 
     #[test]

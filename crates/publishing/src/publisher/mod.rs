@@ -256,7 +256,7 @@ impl Publisher {
         self.invalidate_lost_shards(|_| true);
         let follows_import = self.import_ends_at.take().is_some();
         if view.shards.iter().any(|(_, label)| label.is_none()) {
-            (self.follows_discard, self.budget) = (true, ChangeBudget::default());
+            (self.follows_discard, self.budget) = (true, ChangeBudget::for_rebuild());
         }
         if self.shards.has_stale_buckets() {
             return;
