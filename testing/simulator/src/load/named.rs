@@ -78,6 +78,12 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         load.measured.duration = 1_200 * MILLISECOND;
         load
     };
+    let mut quiet_isolated = Load {
+        failure: Failure::IsolateAggregators(1),
+        fails_busiest: true,
+        ..quiet.clone()
+    };
+    quiet_isolated.measured.duration = 600 * MILLISECOND;
     let mut burst = with_failure(Failure::None);
     burst.warm_up = [(PEAK_RATE, 500), (OVERLOAD_RATE, 700), (PEAK_RATE, 500)]
         .map(|(rate, duration_ms)| Phase {
@@ -126,6 +132,11 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         ("noisy-400-members", with_members(&noisy, 400, 2_000.0)),
         ("noisy-1000-members", with_members(&noisy, 1_000, 2_000.0)),
         ("quiet", quiet),
+        (
+            "isolated-in-quiet-us",
+            quiet_isolated.clone().with_sites(&UNITED_STATES),
+        ),
+        ("isolated-in-quiet-region", quiet_isolated),
         ("short-pauses", short_pauses),
         ("maintenance", maintenance),
         ("wide", wide),
