@@ -57,6 +57,30 @@ fn activated_members_form_their_own_cohorts_and_successors() {
 }
 
 #[test]
+fn a_removal_that_leaves_one_difference_from_an_older_version_names_that_member() {
+    let [genesis, staging] = create_chain(2);
+    let active = activate_members(&staging, 3);
+    assert!((active.find_lone_differences(&[&genesis, &staging])).is_empty());
+    for (removed_ids, exposed_id) in [
+        (&[6, 7][..], Some(8)),
+        (&[0, 6, 7, 8], Some(0)),
+        (&[6, 7, 8], None),
+        (&[0, 1], None),
+        (&[6], None),
+    ] {
+        let mut draft = active.draft_successor();
+        (draft.members).retain(|entry| !removed_ids.contains(&entry.id.0));
+        assert_eq!(
+            Vec::from_iter(draft.find_lone_differences(&[&genesis, &staging, &active])),
+            Vec::from_iter(exposed_id.map(|id| (MemberId(id), staging.version))),
+            "removed_ids = {removed_ids:?}"
+        );
+        let chain = [&genesis, &staging, &active, &draft];
+        assert!((draft.draft_successor().find_lone_differences(&chain)).is_empty());
+    }
+}
+
+#[test]
 fn too_small_an_activation_and_a_second_staging_are_refused() {
     for (cohort_size, found, required) in [(1, 2, 3), (2, 1, 3), (2, 2, 3), (4, 3, 4)] {
         let [_, staging] = create_chain(cohort_size);

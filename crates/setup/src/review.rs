@@ -91,6 +91,22 @@ pub fn list_exposure_warnings(manifest: &Manifest, previous: &Manifest) -> Vec<S
     warnings
 }
 
+/// Names the members whose levels follow from complete sums of `manifest` and of an older version in
+/// `earlier`, as after the removal of all but one of the members that were activated together.
+pub fn list_history_warnings(manifest: &Manifest, earlier: &[&Manifest]) -> Vec<String> {
+    let format_warning = |(member, version)| {
+        let name = &(earlier.iter().copied().chain([manifest]))
+            .find_map(|listing| listing.get_member(member))?
+            .name;
+        Some(format!(
+            "this version exposes the levels of {name} to every querier: its verdicts and those of \
+             version {version} differ by them"
+        ))
+    };
+    let differences = manifest.find_lone_differences(earlier);
+    differences.into_iter().filter_map(format_warning).collect()
+}
+
 /// Lists the members that do not score under the last version of `chain` until they approve it, if
 /// they have approved the first `approved_count` versions and no later one.
 pub fn list_approvers<'a>(chain: &[&'a Manifest], approved_count: usize) -> Vec<&'a str> {

@@ -119,7 +119,8 @@ fn print_review(manifest: &Manifest, earlier: &[SignedManifest]) {
             print_approvers(manifest, earlier);
             let chain = Vec::from_iter(earlier.iter().map(SignedManifest::manifest));
             let warnings = (manifest.list_compared_versions(&chain).into_iter())
-                .flat_map(|compared| review::list_exposure_warnings(manifest, compared));
+                .flat_map(|compared| review::list_exposure_warnings(manifest, compared))
+                .chain(review::list_history_warnings(manifest, &chain));
             for warning in std::collections::BTreeSet::from_iter(warnings) {
                 println!("warning: {warning}");
             }

@@ -116,4 +116,10 @@ fn staged_members_query_without_counting_and_are_activated_together() {
     assert_eq!(get_status(&api, "new-a-1")["staged"], Value::Null);
     assert_eq!(get_status(&api, "a0")["staged_members"], Value::Null);
     assert_eq!(api.query_until_final("new-b-1", &query).text, first.text);
+
+    let review = operators.run_command("nobody", "manifest draft --remove new-a,new-b");
+    assert!(
+        review.contains("exposes the levels of new-c to every querier"),
+        "{review}"
+    );
 }
