@@ -103,7 +103,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as directory:
         workspace = Path(directory)
         # New modification times, so that cargo reuses no mutated build of an earlier run.
-        for name in ["crates", "testing"]:
+        for name in ["crates", "testing", "workloads"]:
             shutil.copytree(ROOT / name, workspace / name, copy_function=shutil.copy)
         for name in ["Cargo.toml", "Cargo.lock"]:
             shutil.copy(ROOT / name, workspace / name)

@@ -20,7 +20,8 @@ The independent tester of these features, a model, read their changes and ran ea
   It still does not combine three sums, or allow for the querier's own level: of two that remain, each can compute the other's levels from complete verdicts.
 - The manual's line `scorer = { ... }` gave `duplicate key` in a generated `node.toml`, which has a `[scorer]` table.
 - The manual did not say that a staged member gets details without having agreed, or that verdicts do not show a running sweep.
-- Three of the simulator's mutations no longer applied. Only `scripts/check_mutations.py` notices that, and CI does not run it.
+- Three of the simulator's mutations no longer applied, and `scripts/check_mutations.py` did not copy the workloads that the simulator includes. CI does not run that script.
+  The three are detected again; the other mutations were only matched against the source.
 - `shards_send_each_query_exactly_once` counted the response to an early hedge as a second query. Mock nodes that answer after 300 ms made it fail, and it passes with them now.
 
 Not tested: a member with a scoring service, several committees, and sweeps over millions of reports.
