@@ -20,6 +20,7 @@ code as it was when the entry was written; the [manual](../docs/README.md) descr
 | standby answers | [encoding](design/standby-encoding.md), [publishing](design/standby-publishing.md), [holders](design/standby-holders.md), [expiry](design/levels-by-day.md) |
 | aggregators | [decision store](design/decision-store.md), [recovery](design/aggregator-recovery.md), [lost logs](design/lost-decision-logs.md), [attestation](design/attestation.md) |
 | report store | [recovery](design/store-recovery.md), [fence](design/fence.md), [agreed time](design/agreed-time.md), [token index](design/token-index.md), [bulk import](design/bulk-import.md), [encryption](design/encryption-at-rest.md) |
+| features | [disputes](design/disputes.md), [outcomes](design/outcomes.md), [flag details](design/flag-details.md), [staged members](design/staged-membership.md), [following backups](design/following-backups.md) |
 | network | [transport](design/transport.md), [HTTP server](design/http-server.md), [congestion control](design/congestion-control.md) |
-| speed | [baseline](measurements/baseline.md), [peers](measurements/peers.md), [separate machines](measurements/scale-runs.md), [what limits the rate](measurements/limits-on-separate-machines.md), [rejected prototypes](measurements/rejected-prototypes.md) |
-| testing | [simulator](design/simulator.md), [load generator](design/load-generator.md), [history checker](design/history-checker.md), [promise check](measurements/promise-check.md), [leads without a reproduction](bugs/open-finds.md) |
+| speed | [baseline](measurements/baseline.md), [peers](measurements/peers.md), [separate machines](measurements/scale-runs.md), [what limits the rate](measurements/limits-on-separate-machines.md), [load amplification](design/load-amplification.md), [two billion reports](measurements/two-billion-reports.md), [failures](measurements/failures-on-separate-machines.md), [rejected prototypes](measurements/rejected-prototypes.md) |
+| testing | [simulator](design/simulator.md), [load generator](design/load-generator.md), [history checker](design/history-checker.md), [promise check](measurements/promise-check.md), [check of 0.6.0](measurements/independent-check-of-0.6.0.md), [leads without a reproduction](bugs/open-finds.md) |
