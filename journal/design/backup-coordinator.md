@@ -1,6 +1,6 @@
 # A backup coordinator whose prepare carries its value
 
-The code that is not in the product yet is in [backup-claims.patch](../patches/backup-claims.patch).
+This code is not in the product. Commit f858dd56 has it in `journal/patches/backup-claims.patch`.
 
 ## Problem
 

@@ -119,4 +119,4 @@ That does not explain the 124 and 584 refusals above, whose runs averaged under 
 
 ## The last comparison
 
-[Performance](../../docs/performance.md#release-050) has the runs of 74c1a66. The peak lost no query in any of the three. Under faults, the largest loss of each run is at the ten starts from empty disks.
+Performance (`docs/performance.md` of commit 439aec3) has the runs of 74c1a66. The peak lost no query in any of the three. Under faults, the largest loss of each run is at the ten starts from empty disks.

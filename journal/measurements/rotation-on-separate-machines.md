@@ -33,7 +33,7 @@ Two rounds. At 17,000/s, a0 was paused for 2 s.
 
 | variant | stolen cores | 17,000/s with the pause: verdicts | 50,000/s: verdicts | CPU, µs at 50,000/s |
 |---|---|---|---|---|
-| [backup-claims.patch](../patches/backup-claims.patch) | 2.6, 3.5 | .9929, .9668 | .9424, .9889 | 528, 524 |
+| the [backup coordinator](../design/backup-coordinator.md) | 2.6, 3.5 | .9929, .9668 | .9424, .9889 | 528, 524 |
 | 0.5.0 | 3.4, 2.9 | .9716, .9704 | .9835, .9956 | 457, 456 |
 | [aggregator threads](../design/aggregator-parallelism.md) | 5.1, 2.2 | .9892, .9955 | .9824, .9613 | 513, 503 |
 
