@@ -40,3 +40,18 @@ Nine still gives about 16 ms on quiet machines, and more than the former 27 on n
 
 With nine deviations, packet loss drove the margin to its limit of 40 ms, and the recall to .9975, against a test's .998. The limit is now 32 ms, except under a congestion window.
 That too was chosen on the tests' seeds. Nearly equal versions gave `noisy` from .99971 to over .9999, so its regular limit stays at .9998.
+
+## After a pause
+
+**This is not in the product,** for [these reasons](spare-requests.md#short-queues).
+
+Nearly all remaining losses on `noisy` were batches that closed at their cut-off, and then met a pause of 15 to 25 ms. The deviation forgets a pause within a few batches, since all openings of one accept are alike.
+
+| least margin; scale 4, the tests' seeds 0 to 7 | verdicts | complete |
+|---|---|---|
+| 16 ms | .99975 | .9966 |
+| 27 ms | .99999 | .9946 |
+| 32 ms | 1 | .9935 |
+| 27 ms for 2 s after an aggregator starts to suspect any (the patch) | .99999 | .9946 |
+
+`quiet` has no suspicions, and did not change. All rows have the [longer-lived spare server](spare-requests.md#short-queues); without it the last gave .99957, so .9999 needs both.

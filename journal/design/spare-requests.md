@@ -105,3 +105,26 @@ With the spare switched off altogether, this test passes on its 16 seeds, and `a
 
 **The test has its four seeds again,** since a failing test's seeds must not change. With them it kept 89.3% of the best rate. Asking no spare during a rotation gave 86.6%. It passes once slots start at 150,000/s instead of 55,000/s, which
 [separate machines](../measurements/limits-on-separate-machines.md#a-failure) supported too. Four seeds are weak evidence, so the spare's cost in an overload may remain.
+
+The test is noisy because its last second is the end of a recovery: on three other seeds there was almost no verdict in the first 0.8 s, and the rate was still rising after 3 s. Asking no spare during a surge gained nothing
+(20,100 against 20,900 verdicts a second at scale 8, six seeds). An expected-failure test now asks for 90% in each run.
+
+## Short queues
+
+**This is not in the product.** [spare-and-margin.patch](../patches/spare-and-margin.patch) has it, together with a [longer margin](opening-margin.md#after-a-pause).
+
+On `noisy`, a fifth of the requests had no spare at the peak rate. A standing delay of 12.5 ms is rare there, but each one ended the spare for a second. Those requests were
+[a seventh of a failure's losses](../measurements/losses-by-stage.md). Scale 8, seeds from 100 on:
+
+| the spare ends | shed at 17,000/s | at 45,000/s | verdicts at 45,000/s | cores | verdicts at 60,000/s |
+|---|---|---|---|---|---|
+| at a delay of 12.5 ms | 19% | 78% | .9955 | 15.8 | .9604 |
+| only with a window | | | .9941 | 18.7 | |
+| once that delay has lasted 150 ms | | | .9890 | 17.0 | |
+| at a mean of 12.5 ms over 300 ms | 0.4% | 50% | .9979 | 17.5 | .9595 |
+
+The mean alone was too slow for an overload of 10%, and spares at a cold start of 45,000/s caused windows. So in the patch one delay of 20 ms still ends the spare, and one of 12.5 ms during a surge.
+These variants kept the hedges of late servers too, which made two responses late at the start of an overload. The patch keeps only the spare.
+
+With the patch, `noisy` passes a limit of .9999. But two other tests miss narrowly: short pauses with .99891 against .999, and the overload with retries with 89.8% against 90%. Its new unit test fails too, in its
+second half: an overload of 10% has not ended the spare after 300 ms. Trying variants until those seeds pass would have shown nothing, and there was no time for enough other seeds.

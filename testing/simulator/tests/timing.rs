@@ -34,6 +34,9 @@ static NOISY: LazyLock<Summary> = LazyLock::new(|| measure_named_load("noisy"));
 static COORDINATOR_ISOLATED: LazyLock<Summary> =
     LazyLock::new(|| measure_named_load("coordinator-isolated"));
 static PACKET_LOSS: LazyLock<Summary> = LazyLock::new(|| measure_named_load("packet-loss"));
+static OVERLOAD_WITH_RETRIES: LazyLock<Vec<LoadResult>> = LazyLock::new(|| {
+    run_seeds(&get_load("overload-retries", SCALE), 0..OVERLOAD_SEED_COUNT).unwrap()
+});
 
 fn measure_named_load(name: &str) -> Summary {
     measure_load(&get_load(name, SCALE), SEED_COUNT)
@@ -84,12 +87,17 @@ fn check_overloaded_refusals(summary: &Summary) {
     check_summary(summary, has_none, "no Overloaded refusal below capacity");
 }
 
-/// Checks that under 0.1% of the queries are late, and that 90% of `best_rate` remain. A run is far shorter than
-/// a real overload, so only its last second counts towards the rate.
 #[track_caller]
 fn check_overload(load: &Load, best_rate: f64) {
     let results = run_seeds(load, 0..OVERLOAD_SEED_COUNT).unwrap();
-    let summary = Summary::new(load, &results);
+    check_overload_results(load, &results, best_rate);
+}
+
+/// Checks that under 0.1% of the queries are late, and that 90% of `best_rate` remain. A run is far shorter than
+/// a real overload, so only its last second counts towards the rate.
+#[track_caller]
+fn check_overload_results(load: &Load, results: &[LoadResult], best_rate: f64) {
+    let summary = Summary::new(load, results);
     let count_final_verdicts = |result: &LoadResult| {
         let since = result.started_at + load.measured.duration - SECOND;
         let queries = result.queries.iter();
@@ -194,7 +202,8 @@ fn an_overload_from_the_first_second_leaves_most_verdicts() {
 
 #[test]
 fn an_overload_with_three_immediate_retries_leaves_most_verdicts() {
-    check_overload(&get_load("overload-retries", SCALE), *BEST_VERDICT_RATE);
+    let load = get_load("overload-retries", SCALE);
+    check_overload_results(&load, &OVERLOAD_WITH_RETRIES, *BEST_VERDICT_RATE);
 }
 
 #[test]
@@ -245,6 +254,16 @@ fn known_issue_packet_loss_misses_its_target() {
 fn known_issue_verdicts_omit_running_members_at_the_peak() {
     let is_complete = NOISY.complete_fraction == 1.0;
     check_summary(&NOISY, is_complete, "only complete verdicts");
+}
+
+/// The target applies to each run, and only their mean meets it.
+#[test]
+#[should_panic(expected = "expected under 0.001 late, and 90%")]
+fn known_issue_an_overload_with_three_immediate_retries_misses_its_target_in_some_runs() {
+    let load = get_load("overload-retries", SCALE);
+    for results in OVERLOAD_WITH_RETRIES.chunks(1) {
+        check_overload_results(&load, results, *BEST_VERDICT_RATE);
+    }
 }
 
 /// A gateway with one core, which has no query threads.
