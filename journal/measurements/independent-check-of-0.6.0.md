@@ -2,6 +2,29 @@
 
 The independent tester, a model, wrote none of the product, and worked from the manual. The 32-core machine was shared.
 
+## The promises
+
+`tools/promise_check` ran all 34 scenarios on a release build of f0e2546a, with 6 members, 5 aggregators and round trips of 10 to 40 ms. It now also checks disputes, outcomes, flag details and the audit log, and interrupts snapshots.
+
+| | quiet machine | beside the CI |
+|---|---|---|
+| load average | 8 to 12 | up to 157 |
+| scenarios | 8: pauses, stops and partitions of members, uplink nodes and coordinators | the other 26, and 2 repeated at 400 query cases a second |
+| clusters; first seeds | 4; 9001 | 7 with five nodes a member, 2 with three; 9101, 9201, 9301 |
+| query requests; final query IDs | 42,195; 16,234 | 194,274; 58,265 |
+| sums checked; flag details | 128,273; 322 | 459,903; 1,127 |
+| acknowledged reports; amendments; retractions; decisions of disputes | 3,397; 1,229; 991; 126 | 322,447; 8,615; 6,707; 1,222 |
+| **violations of P2 to P7**, or about disputes, outcomes and the audit log | **0** | **0** |
+| P1: late at a node that was not paused | **0** | 12,119, all while the client stalled too |
+| P1: late by no more than the node's pause, a known issue; later than that | 206; 0 | 1,187; 46 |
+| P1: failed connections | 0 | 12 |
+| incomplete verdicts where all should be complete | **6 of 10,844** | not judged |
+
+**The check fails on consistency, and on P1 when the machine is overloaded.** Five of the six verdicts came when a member paused 0.7 s after another had resumed from a pause of 1 s, which resembles the
+[known issue](../bugs/ready-holder-is-not-asked.md) of a holder that has just returned. The sixth came during a partition. All said `complete: false`.
+
+Earlier builds of this release gave no violation of P2 to P7 in over 330,000 further sums. Not run: separate machines, power loss, several committees, and rates at which gateways use ticks and slots.
+
 ## The upgrade from 0.5.0
 
 A running consortium of the 439aec3 executable, with members of 3 nodes and 3 aggregators, was upgraded to f858dd56 as the changelog says. Each is one run, at load averages of 66 and 104. Times are from the stop.
@@ -14,19 +37,21 @@ A running consortium of the 439aec3 executable, with members of 3 nodes and 3 ag
 In the first run, each member's export had the same digest afterwards, with its tokens and retractions. 277 stored answers had the same bytes at every node, valid and revoked API tokens kept their state, and
 no complete verdict had a wrong sum. A node with 8 MiB of free space failed to migrate, lost nothing, and finished by itself once it had space.
 
+The first run was repeated with f0e2546a on a quiet machine: the first verdict came after 14 s and complete ones after 22 s, with equal exports and 271 equal answers.
+
 **The migration is not in the background.** It takes one core, and converts about 200,000 identifiers a second. By extrapolation, a member with 330 million is missing from verdicts for half an hour. The changelog has the rate.
 
 The cluster tests of the 0.5.0 Python client pass against the new nodes, and so do 11 commands of the 0.5.0 executable. Its `backup` failed at a member that had accepted a loss, where the export of tokens has a further field.
 
 ## Earlier reproductions
 
-On f858dd56, 104 of 116 scripts for the bugs of 0.4.0 held unchanged. Two more need a build of the Rust client, and were not run. All 12 inputs that failed in 0.5.0 are handled or refused.
+There are 118 scripts for the bugs of earlier releases. On 7f1f6e30, 110 hold, and none of those that ran shows its bug. Six of the 110 needed an adaptation: `backup --plaintext`, the new fields of `ReportRequest`, or larger
+reports in the records' keyspace. One more was repeated after its cluster had failed to start. On f858dd56, all 12 inputs that failed in 0.5.0 were handled or refused, with `--plaintext` for the one that reads a backup as text.
 
-| the other 12 | count |
+| the other 8 | count |
 |---|---|
-| hold once their backups have `--plaintext`, or once their reports are large enough to fill two table files | 4 |
 | need nodes of mixed releases | 3 |
-| show known privacy issues | 2 |
+| showed known privacy issues on f858dd56 | 2 |
 | **inconclusive**: two parse the former query frames, and one waits for a disk read that did not happen | 3 |
 
 ## Jobs from the manual
