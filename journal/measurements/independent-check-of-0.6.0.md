@@ -4,12 +4,12 @@ The independent tester, a model, wrote none of the product, and worked from the 
 
 ## The promises
 
-`tools/promise_check` ran all 34 scenarios on a release build of f0e2546a, with 6 members, 5 aggregators and round trips of 10 to 40 ms. It now also checks disputes, outcomes, flag details and the audit log, and interrupts snapshots.
+`tools/promise_check` ran all 35 scenarios on a release build of f0e2546a, with 6 members, 5 aggregators and round trips of 10 to 40 ms. It now also checks disputes, outcomes, flag details and the audit log, and interrupts snapshots.
 
 | | quiet machine | beside the CI |
 |---|---|---|
 | load average | 8 to 12 | up to 157 |
-| scenarios | 8: pauses, stops and partitions of members, uplink nodes and coordinators | the other 26, and 2 repeated at 400 query cases a second |
+| scenarios | 8: pauses, stops and partitions of members, uplink nodes and coordinators | the other 27; also 3 again with three nodes, and 2 at 400 query cases a second |
 | clusters; first seeds | 4; 9001 | 7 with five nodes a member, 2 with three; 9101, 9201, 9301 |
 | query requests; final query IDs | 42,195; 16,234 | 194,274; 58,265 |
 | sums checked; flag details | 128,273; 322 | 459,903; 1,127 |
