@@ -37,7 +37,7 @@ def consortium(tmp_path):
         tempfile.TemporaryDirectory(dir="/dev/shm") as runtime_directory,
         contextlib.closing(Consortium(tmp_path, runtime_directory, ports)) as consortium,
     ):
-        consortium.generate_cluster(nodes_per_member=3)
+        consortium.generate_cluster(nodes_per_member=3, member_options=["--share-details=true"])
         for member in consortium.members:
             for node in member.nodes:
                 configure_scorer(node)
