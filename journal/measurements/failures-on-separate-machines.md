@@ -22,3 +22,5 @@ The wrong guess was that this needs netem. `scripts/with-packet-loss` drops pack
 
 A lone HTTP request or response that is lost waits for TCP's timeout of 200 ms, so the network between a payment service and its own node must not lose packets, or the client must hedge.
 **The test is kinder than a real network:** nodes inject their delays themselves, so TCP sees a round trip near 0, and repairs a loss as soon as the next packet follows.
+
+The [runs of the release](release-0.6.0-on-separate-machines.md) repeated the comparison.

@@ -353,7 +353,7 @@ run's losses fell in its first 11 s.
 ## Fourth series: 0.4.0 against 0.3.0
 
 Five 8-core aggregator machines and thirty 4-core member machines, with a small history. Runs took 12 s, and alternated on the same machines.
-[Performance](../../docs/performance.md#separate-machines) has the results of the release build; [congestion control](../design/congestion-control.md) has the steps to them.
+[Performance](earlier-releases.md#separate-machines) has the results of the release build; [congestion control](../design/congestion-control.md) has the steps to them.
 
 Three machines were replaced first, because other tenants took 1.5 to 2.8 of their cores. Noise still decides the third digit: the same code
 gave 0.9930 and 0.99998 at 17,000/s within ten minutes, and 0.9973 at 45,000/s just before 0.9990 at 60,000/s. The first of those was from a build with 16 code
@@ -367,7 +367,7 @@ not profiled, so the limit is not known. The history of 2 billion identifiers an
 
 ## Fifth series
 
-The same layout, with commit abd3ae9; [performance](../../docs/performance.md#separate-machines) has its figures. Each side used its own load generator, and so its own client. Six machines were replaced first, for stolen time. Another
+The same layout, with commit abd3ae9; [performance](earlier-releases.md#separate-machines) has its figures. Each side used its own load generator, and so its own client. Six machines were replaced first, for stolen time. Another
 cluster was given up, because its load generators were up to 90 ms late at 17,000/s. The fourth series, of 3ccb834, had quieter hosts, by 0.3.0's results:
 
 | situation | fourth series | fifth |

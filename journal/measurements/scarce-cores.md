@@ -127,7 +127,7 @@ The guess that intervals shrink too far in `wide.toml` was wrong. Longer ones sa
 
 ## Runs of e491180 and 240a7e4
 
-These are all the runs behind [One machine](../../docs/performance.md#one-machine). None had a violation or a node failure. At most 0.1 cores were
+These are all the runs behind [One machine](earlier-releases.md#one-machine). None had a violation or a node failure. At most 0.1 cores were
 stolen; b82d1f6 does not report that figure. Each used `--set history.identifiers=1000000`. A series of rates ran in ascending order on the
 same processes, each with 3 s of warm-up and 8 s measured. `peak.toml` had its burst from 5 to 15 s of 20, and `short-pauses.toml` its first 20 s.
 b82d1f6 was built without its `.cargo/config.toml`, which selects IFMA. The batched peer reports no recall.
