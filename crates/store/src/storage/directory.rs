@@ -30,7 +30,9 @@ use super::rewritable::{find_current_version, get_version_path, list_versions};
 use super::state::RECORDS_DIRECTORY;
 use crate::recovery::attestation::Attestor;
 
-const FORMAT: &str = "nilhaven-store 4\n";
+const FORMAT: &str = "nilhaven-store 5\n";
+/// Format 5 only adds kinds of rows and of log entries, so this one needs no conversion.
+const FORMAT_4: &str = "nilhaven-store 4\n";
 /// Formats 1 to 3, which a start converts.
 const PLAINTEXT_FORMATS: [&str; 3] = [
     "nilhaven-store 1\n",
@@ -79,6 +81,10 @@ impl DataDirectory {
         };
         match fs::read(directory.path.join("FORMAT")) {
             Ok(format) if format == FORMAT.as_bytes() => directory.check_storage_keys()?,
+            Ok(format) if format == FORMAT_4.as_bytes() => {
+                directory.check_storage_keys()?;
+                directory.write_file("FORMAT", FORMAT)?;
+            }
             Ok(format) if PLAINTEXT_FORMATS.map(str::as_bytes).contains(&&*format) => {}
             Ok(format) => {
                 let format = String::from_utf8_lossy(&format);

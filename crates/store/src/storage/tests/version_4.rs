@@ -20,7 +20,7 @@ use crate::rescoring::queue_row::FAILING_LANE;
 use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
 use crate::test_data::{create_entry, create_report, hash_identifier};
 
-/// A data directory that has logged and applied [`create_fixture_entries`]. `UPDATE_FIXTURES=1` rewrites it.
+/// A data directory that has logged and applied [`create_fixture_entries`].
 const FIXTURE_PATH: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
     "/tests/fixtures/data-directory-v4.postcard"
@@ -94,36 +94,16 @@ pub(super) fn pack_directory(
     }
 }
 
-async fn write_fixture() {
-    let (directory, options) = (TempDir::new().unwrap(), StoreOptions::default());
-    // The second pass only trims the journals' preallocation.
-    for entries in [create_fixture_entries(), Vec::new()] {
-        let mut storage = open_storage(directory.path(), &options).await.unwrap();
-        for entry in entries {
-            storage.log.append_and_sync(entry.clone()).await.unwrap();
-            apply_entries(&mut storage.machine, vec![entry])
-                .await
-                .unwrap();
-        }
-        drop(storage);
-        // The log's writer task closes its database once it runs.
-        tokio::task::yield_now().await;
-    }
-    let mut files = BTreeMap::new();
-    pack_directory(directory.path(), directory.path(), &mut files);
-    fs::write(FIXTURE_PATH, encode(&files)).unwrap();
-}
-
 #[tokio::test]
 async fn version_4_data_directory_opens() {
-    if std::env::var_os("UPDATE_FIXTURES").is_some() {
-        write_fixture().await;
-    }
     let directory = TempDir::new().unwrap();
     unpack_fixture(&fs::read(FIXTURE_PATH).unwrap(), directory.path());
     let mut storage = open_storage(directory.path(), &StoreOptions::default())
         .await
         .unwrap();
+    // Release 0.6.0 must refuse the directory from now on, since it cannot read the new rows.
+    let format = fs::read_to_string(directory.path().join("FORMAT")).unwrap();
+    assert_eq!(format, "nilhaven-store 5\n");
     let entries = storage.log.try_get_log_entries(..).await.unwrap();
     assert_eq!(encode(&entries), encode(&create_fixture_entries()));
     let state = storage.machine.get_current().state;
