@@ -8,7 +8,7 @@ use crate::recovery::history::HistoryRequirement;
 use crate::storage::approvals::APPROVALS_KEY;
 use crate::storage::audit::{AuditRecord, ReportTag};
 use crate::store::Store;
-use crate::writer::commit_ungated_operation;
+use crate::writer::commit_operation;
 
 /// The key under which the audit log hashes report IDs.
 pub struct AuditKey([u8; 32]);
@@ -98,7 +98,7 @@ impl Store {
         requirement: HistoryRequirement,
     ) -> Result<bool, StoreError> {
         let commit = self.run_on_store_thread(move |node| async move {
-            commit_ungated_operation(&node, operation, requirement).await
+            commit_operation(&node, operation, requirement).await
         });
         match commit.await? {
             Outcome::Applied(is_applied) => Ok(is_applied),

@@ -13,9 +13,10 @@ use crate::node::Node;
 use crate::raft_types::{LogId, LogPosition, Operation};
 use crate::replica::Replica;
 use crate::report::ReportRecord;
-use crate::storage::disputes::{DisputeChange, MatchedDispute, Table};
+use crate::storage::disputes::{MatchedDispute, Table};
 use crate::storage::state::State;
 use crate::store::Store;
+use crate::write_policy::ChangedRows;
 
 /// A page ends with the log entry that reaches this many reports.
 const PAGE_REPORT_COUNT: usize = 1000;
@@ -45,31 +46,21 @@ impl ChangePage {
         operation: &Operation,
         report_ids: &mut BTreeSet<String>,
     ) -> io::Result<()> {
-        match operation {
-            Operation::Save(report)
-            | Operation::Stage(report)
-            | Operation::Amend(report)
-            | Operation::Retokenize(report) => {
-                report_ids.insert(report.content.report_id.clone());
-            }
-            Operation::Retract { report_id } => drop(report_ids.insert(report_id.clone())),
-            Operation::ChangeLevel(change) => drop(report_ids.insert(change.report_id.clone())),
-            Operation::ChangeApiToken(_) => self.has_token_changes = true,
-            Operation::Dispute(change) => {
-                // Every dispute in the consortium causes these, and they change no matched one.
-                self.has_dispute_changes |= !matches!(
-                    **change,
-                    DisputeChange::Receive(_)
-                        | DisputeChange::Freeze(..)
-                        | DisputeChange::Delete(_)
-                );
+        match operation.get_policy().changed_rows {
+            ChangedRows::Report(report_id) => drop(report_ids.insert(report_id.to_owned())),
+            ChangedRows::ApiTokens => self.has_token_changes = true,
+            ChangedRows::Disputes(change) => {
+                self.has_dispute_changes = true;
                 for id in change.list_decided_disputes() {
                     let dispute: Option<MatchedDispute> =
                         state.read_value(&Table::Matched.create_key(&id.0))?;
                     report_ids.extend(dispute.into_iter().flat_map(|dispute| dispute.report_ids));
                 }
             }
-            _ => {}
+            ChangedRows::Nothing
+            | ChangedRows::Statistics
+            | ChangedRows::AuditLog
+            | ChangedRows::ServiceLevels => {}
         }
         Ok(())
     }

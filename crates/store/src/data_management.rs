@@ -1,6 +1,5 @@
 //! The store's operations for searching, purging and compacting.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use nilhaven_api::limits::MAX_PURGE_REPORTS;
@@ -15,7 +14,7 @@ use crate::replica::Replica;
 use crate::report::{ReportRecord, validate_report_id};
 use crate::storage::schema::ExpiryEntry;
 use crate::store::{MAX_EXPORT_PAGE_SIZE, Store};
-use crate::writer::commit_ungated_operation;
+use crate::writer::commit_operation;
 
 impl Store {
     /// Returns the first `limit` reports on `identifier` whose IDs follow `after` in byte order.
@@ -46,7 +45,7 @@ impl Store {
     }
 
     /// Retracts up to [`MAX_PURGE_REPORTS`] expired reports with an expiry time below `before_ms`,
-    /// except those that a dispute has suspended.
+    /// except those that are suspended or have another revision when the purge is applied.
     /// It fails while this node does not know the time, and at the first such report that expires
     /// after `proven_ms`, a time that is known to have passed without trust in wall clocks.
     ///
@@ -69,27 +68,26 @@ impl Store {
         let now_ms = self.inner.node.get_unix_time_ms();
         let before_ms = before_ms.min(now_ms.ok_or(StoreError::UnknownTime)?.saturating_add(1));
         self.wait_for_expiry(before_ms.saturating_sub(1)).await?;
-        let (mut entries, purgeable_ids) = self
+        let (mut entries, purges) = self
             .read_records(move |state| {
-                // A suspension may start or end between two of these reads.
-                let mut suspended = state.list_suspended_reports()?;
                 let entries = state.list_expired_reports(before_ms, after, MAX_PURGE_REPORTS)?;
-                suspended.append(&mut state.list_suspended_reports()?);
-                // The maximum report age is the consortium's choice, and deletes nothing.
-                let mut purgeable_ids = BTreeSet::new();
+                let mut purges = Vec::new();
                 for entry in &entries {
-                    let report = state
-                        .read_record(&entry.report_id)?
-                        .and_then(|record| record.report);
-                    let own_entry = report.and_then(|report| ExpiryEntry::from_report(&report));
-                    let is_purgeable = |own: &ExpiryEntry| {
-                        own.expires_at_ms < before_ms
-                            && own.expires_at_ms <= proven_ms
-                            && !suspended.contains(own)
-                    };
-                    purgeable_ids.extend(own_entry.filter(is_purgeable).map(|own| own.report_id));
+                    let record = state.read_record(&entry.report_id)?;
+                    // The maximum report age is the consortium's choice, and deletes nothing.
+                    if let Some(report) = record.and_then(|record| record.report)
+                        && let Some(expires_at_ms) = report.content.expires_at_ms
+                        && expires_at_ms < before_ms
+                        && expires_at_ms <= proven_ms
+                    {
+                        purges.push(Operation::Purge {
+                            report_id: entry.report_id.clone(),
+                            revision: report.content.revision,
+                            expires_at_ms,
+                        });
+                    }
                 }
-                Ok((entries, purgeable_ids))
+                Ok((entries, purges))
             })
             .await?;
         let proven_count = entries.partition_point(|entry| entry.expires_at_ms <= proven_ms);
@@ -100,16 +98,10 @@ impl Store {
         entries.truncate(proven_count);
         let next_after = (entries.last().filter(|_| has_more))
             .map(|last| (last.expires_at_ms, last.report_id.clone()));
-        entries.retain(|entry| purgeable_ids.contains(&entry.report_id));
-        let operations = entries.into_iter().map(|entry| Operation::Retract {
-            report_id: entry.report_id,
-        });
-        let outcomes = self
-            .inner
-            .imports
-            .write(&self.inner.node, operations, false)
-            .await?;
-        Ok((outcomes.len() as u64, next_after))
+        let (node, queue) = (&self.inner.node, &self.inner.imports);
+        let outcomes = queue.write(node, purges.into_iter(), false).await?;
+        let is_purged = |outcome: &&Outcome| matches!(outcome, Outcome::Retract(_));
+        Ok((outcomes.iter().filter(is_purged).count() as u64, next_after))
     }
 
     /// Waits until every acknowledged report that expires at or before `time_ms` is expired.
@@ -134,7 +126,7 @@ impl Store {
     /// A node has finished once its [`crate::StoreStatus::compacted_index`] reaches the result.
     pub async fn request_compaction(&self) -> Result<u64, StoreError> {
         let commit = self.run_on_store_thread(|node| async move {
-            commit_ungated_operation(&node, Operation::Compact, HistoryRequirement::Current).await
+            commit_operation(&node, Operation::Compact, HistoryRequirement::Current).await
         });
         match commit.await? {
             Outcome::Compact { log_index } => Ok(log_index),

@@ -21,7 +21,7 @@ use crate::storage::disputes::{
 };
 use crate::storage::state::State;
 use crate::store::{MAX_EXPORT_PAGE_BYTES, MAX_EXPORT_PAGE_SIZE, Store};
-use crate::writer::commit_ungated_operation;
+use crate::writer::commit_operation;
 
 /// How long own and decided disputes stay readable after their notices expire.
 const RETENTION_MS: i64 = 365 * 86_400_000;
@@ -45,7 +45,7 @@ impl Store {
     ) -> Result<DisputeOutcome, StoreError> {
         let commit = self.run_on_store_thread(|node| async move {
             let operation = Operation::Dispute(Box::new(change));
-            commit_ungated_operation(&node, operation, HistoryRequirement::Current).await
+            commit_operation(&node, operation, HistoryRequirement::Current).await
         });
         convert_outcome(commit.await?)
     }

@@ -27,7 +27,7 @@ use crate::storage::state::State;
 use crate::store::Store;
 use crate::write_copies::list_copies;
 use crate::writer::{
-    BATCH_BYTES, commit_operations, commit_ungated_operation, take_batch, wait_for_publication,
+    BATCH_BYTES, commit_operation, commit_operations, take_batch, wait_for_publication,
 };
 
 const SWEEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -179,7 +179,7 @@ impl Store {
             None => {
                 let request = |node: Arc<Node>| async move {
                     let requirement = HistoryRequirement::Behind;
-                    commit_ungated_operation(&node, Operation::RequestSweep, requirement).await
+                    commit_operation(&node, Operation::RequestSweep, requirement).await
                 };
                 let Outcome::RequestSweep { log_index } = self.run_on_store_thread(request).await?
                 else {
@@ -289,9 +289,7 @@ impl Store {
         while operations.peek().is_some() {
             let (batch, _) = take_batch(&mut operations);
             let commit = |node: Arc<Node>| async move {
-                let deadline = Instant::now() + node.get_request_timeout();
-                commit_operations(&node, Arc::new(batch), HistoryRequirement::Behind, deadline)
-                    .await
+                commit_operations(&node, batch, HistoryRequirement::Behind).await
             };
             outcomes.extend(self.run_on_store_thread(commit).await?.1);
         }
@@ -364,9 +362,8 @@ async fn start_history(node: &Node, generation_founder: u64) -> Result<(), Unava
     // The service could not export or search the reports during the last sweep.
     operations
         .extend(inspect_progress(node, Progress::uses_service)?.then_some(Operation::RequestSweep));
-    let deadline = Instant::now() + node.get_request_timeout();
     let requirement = HistoryRequirement::BehindInGeneration(generation_founder);
-    commit_operations(node, Arc::new(operations), requirement, deadline).await?;
+    commit_operations(node, operations, requirement).await?;
     Ok(())
 }
 

@@ -57,6 +57,7 @@ mod supervisor;
 mod test_data;
 mod timekeeping;
 mod write_copies;
+mod write_policy;
 mod writer;
 
 pub use crate::storage::report_age::MaxReportAge;

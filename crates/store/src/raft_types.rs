@@ -139,6 +139,7 @@ impl fmt::Debug for Command {
     }
 }
 
+/// Logs and write copies store the variant's index, so new variants go last. [`crate::write_policy`] says what each needs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Save(StoredReport),
@@ -188,6 +189,14 @@ pub(crate) enum Operation {
     SetApproval(Approval),
     ApplyReportAge(MaxReportAge),
     MergeStatistics(StatisticsRow),
+    /// Retracts a report that still has this revision and expiry, is expired, and is not suspended.
+    Purge {
+        report_id: String,
+        revision: u64,
+        expires_at_ms: i64,
+    },
+    /// Changes nothing. It makes its write, and so every earlier entry, wait for the write gate.
+    Barrier,
 }
 
 impl Operation {
@@ -198,6 +207,7 @@ impl Operation {
             | Self::Amend(report)
             | Self::Retokenize(report) => report.estimate_bytes(),
             Self::Retract { report_id } => report_id.len() + 4,
+            Self::Purge { report_id, .. } => report_id.len() + 24,
             Self::ChangeLevel(change) => change.report_id.len() + 16,
             Self::Dispute(change) => change.estimate_bytes(),
             Self::Audit(record) => record.estimate_bytes(),

@@ -29,6 +29,7 @@ use crate::storage::Storage;
 use crate::storage::expiry::split_by_due_reports;
 use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
 use crate::write_copies::{WriteCopies, create_copy, wait_for_copies};
+use crate::write_policy::{CopyContent, Durability, get_durability};
 
 /// A third of the leader's lease, as `openraft` advises.
 pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = ELECTION_TIMEOUT_MAX_MS / 3;
@@ -276,6 +277,7 @@ impl Replica {
         node: &Node,
         operation: Operation,
     ) -> Result<bool, Unavailability> {
+        debug_assert_eq!(operation.get_policy().copy_content, CopyContent::Nothing);
         match node.wait_for_history_check().await {
             Ok(()) | Err(HistoryError::Behind) => {}
             Err(_) => return Err(Unavailability::UnverifiedHistory),
@@ -287,7 +289,7 @@ impl Replica {
         Ok(response.data == [Outcome::Applied(true)])
     }
 
-    /// Commits `operations` and waits until enough machines hold them durably.
+    /// Commits `operations` and waits until as many machines hold them as their policies need.
     pub(crate) async fn write_as_leader(
         &self,
         node: &Node,
@@ -300,9 +302,7 @@ impl Replica {
         if !self.raft.is_leader() {
             return Err(Unavailability::NoLeader);
         }
-        // Reads must outlast a missing node, so their audit entries need only a commit. That of a
-        // write precedes it in the log, and so gets the same number of copies.
-        let needs_only_commit = matches!(operations[..], [Operation::Audit(_)]);
+        let needs_only_commit = get_durability(&operations) == Durability::Committed;
         if !needs_only_commit {
             if !node.reaches_required_copies() {
                 return Err(too_few_copies);

@@ -18,7 +18,7 @@ use crate::storage::schema::{PROGRESS_KEY, Progress};
 use crate::storage::staging::REBUILD_CHANGE_COUNT;
 use crate::storage::state::State;
 use crate::store::Store;
-use crate::writer::{commit_operations, commit_ungated_operation, pass_gate, take_batch};
+use crate::writer::{commit_operation, commit_operations, take_batch};
 
 /// Staged bytes that a node has in flight, as many as in its import queue. A live write waits behind no more.
 pub(crate) const MAX_STAGING_BYTES: usize = 768 << 10;
@@ -53,7 +53,7 @@ async fn wait_for_delta_capacity(
             return Ok(false);
         }
         if !std::mem::replace(&mut has_requested_rebuild, true) {
-            commit_ungated_operation(node, COMMIT_ALL, Current).await?;
+            commit_operation(node, COMMIT_ALL, Current).await?;
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -125,8 +125,7 @@ impl Store {
             if !wait_for_delta_capacity(&node, MAX_CHANGE_COUNT, QUEUE_TIMEOUT).await? {
                 return Ok(None);
             }
-            let deadline = Instant::now() + node.get_request_timeout();
-            (commit_operations(&node, Arc::new(operations), Current, deadline).await).map(Some)
+            (commit_operations(&node, operations, Current).await).map(Some)
         };
         (self.run_on_store_thread(write).await?).ok_or(StoreError::StagingPaused)
     }
@@ -141,13 +140,10 @@ impl Store {
         let log_index = indexes.max().unwrap_or(0);
         let commit = |node: Arc<Node>| async move {
             let started_at = Instant::now();
-            let operations = Arc::new(vec![Operation::CommitStaged { log_index }]);
-            let deadline = started_at + node.get_request_timeout();
-            let (position, outcomes) =
-                commit_operations(&node, operations, Current, deadline).await?;
-            // For an unfinished commit too: if no holder is reachable, the withdrawal lets it finish.
-            pass_gate(&node, position, false).await?;
-            let is_committed = outcomes == [Outcome::Applied(true)];
+            // The barrier is for an unfinished commit too: if no holder is reachable, the withdrawal lets it finish.
+            let operations = vec![Operation::CommitStaged { log_index }, Operation::Barrier];
+            let (position, outcomes) = commit_operations(&node, operations, Current).await?;
+            let is_committed = outcomes[0] == Outcome::Applied(true);
             if !is_committed {
                 sleep_until(started_at + POLL_INTERVAL).await;
             }

@@ -12,7 +12,7 @@ use crate::report::{ReportState, SaveOutcome};
 use crate::storage::state::State;
 use crate::storage::statistics::OutcomeSums;
 use crate::store::Store;
-use crate::writer::commit_ungated_operation;
+use crate::writer::commit_operation;
 
 /// The first report on an identifier is usually a live one.
 const SEARCH_PAGE_SIZE: usize = 4;
@@ -47,7 +47,7 @@ impl Store {
     pub async fn commit_statistics_row(&self, row: StatisticsRow) -> Result<(), StoreError> {
         let commit = self.run_on_store_thread(|node| async move {
             let operation = Operation::MergeStatistics(row);
-            commit_ungated_operation(&node, operation, HistoryRequirement::Current).await
+            commit_operation(&node, operation, HistoryRequirement::Current).await
         });
         Ok(commit.await.map(drop)?)
     }

@@ -17,7 +17,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::error::Unavailability;
 use crate::maintenance::CATCH_UP_RETENTION_FACTOR;
@@ -31,7 +31,8 @@ use crate::report::SaveOutcome;
 use crate::storage::Failure;
 use crate::storage::disputes::DisputeOutcome;
 use crate::storage::write_copies::WriteCopy;
-use crate::writer::{commit_operations, pass_gate};
+use crate::write_policy::CopyContent;
+use crate::writer::commit_operations;
 
 const GROUP_SIZE: usize = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,31 +50,35 @@ impl WriteCopies {
     }
 }
 
-/// Keeps the changes of reports, disputes and statistics that have succeeded. Each is safe to repeat later.
+/// Returns whether the operation with `outcome` is in effect, also by an earlier attempt.
+fn has_succeeded(outcome: Outcome) -> bool {
+    use SaveOutcome::{Amended, Created, Duplicate};
+    match outcome {
+        Outcome::Save(outcome) | Outcome::Statistics(outcome) => {
+            matches!(outcome, Created | Duplicate | Amended)
+        }
+        Outcome::Dispute(outcome) => matches!(
+            outcome,
+            DisputeOutcome::Applied | DisputeOutcome::Decided | DisputeOutcome::Duplicate
+        ),
+        Outcome::Applied(is_applied) => is_applied,
+        Outcome::ChangeApiToken(result) => result.is_ok(),
+        Outcome::Retract(_) | Outcome::RequestSweep { .. } | Outcome::Compact { .. } => true,
+    }
+}
+
+/// Keeps the [`CopyContent`] of the operations that have succeeded.
 pub(crate) fn create_copy(
     log_id: LogId,
     operations: &[Operation],
     outcomes: &[Outcome],
 ) -> WriteCopy {
-    use SaveOutcome::{Amended, Created, Duplicate};
-    let select_operation = |(operation, outcome): (&Operation, &Outcome)| match (operation, outcome)
-    {
-        (Operation::Stage(report), Outcome::Save(Created | Duplicate)) => {
-            Some(Operation::Save(report.clone()))
-        }
-        (
-            Operation::Save(_) | Operation::Amend(_) | Operation::ChangeLevel(_),
-            Outcome::Save(Created | Duplicate | Amended),
-        )
-        | (Operation::Retract { .. }, _)
-        | (_, Outcome::Statistics(Created | Duplicate | Amended))
-        | (
-            _,
-            Outcome::Dispute(
-                DisputeOutcome::Applied | DisputeOutcome::Decided | DisputeOutcome::Duplicate,
-            ),
-        ) => Some(operation.clone()),
-        _ => None,
+    let select_operation = |(operation, outcome): (&Operation, &Outcome)| {
+        let is_kept = operation.get_policy().copy_content == CopyContent::Operation;
+        (is_kept && has_succeeded(*outcome)).then(|| match operation {
+            Operation::Stage(report) => Operation::Save(report.clone()),
+            _ => operation.clone(),
+        })
     };
     WriteCopy {
         log_id,
@@ -259,15 +264,7 @@ async fn commit_lost_write(node: &Node, log_id: LogId) -> Result<(), Unavailabil
     };
     if !operations.is_empty() {
         tracing::warn!(%log_id, "committing a write again that the store's history lacks");
-        let deadline = Instant::now() + node.get_request_timeout();
-        let (position, _) = commit_operations(
-            node,
-            Arc::new(operations),
-            HistoryRequirement::Current,
-            deadline,
-        )
-        .await?;
-        pass_gate(node, position, false).await?;
+        commit_operations(node, operations, HistoryRequirement::Current).await?;
     }
     Ok(())
 }

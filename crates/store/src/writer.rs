@@ -17,6 +17,7 @@ use crate::node::{GATE_TIMEOUT, Node};
 use crate::raft_types::{LogPosition, Operation, Outcome};
 use crate::recovery::history::{HistoryError, HistoryRequirement};
 use crate::replica::Replica;
+use crate::write_policy::{Durability, get_durability};
 
 /// A batch is closed once it reaches this size, about 2,700 single-identifier reports.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
@@ -172,20 +173,13 @@ async fn write_batch(
         .map(|write| write.deadline)
         .min()
         .unwrap_or(started_at);
-    let response = commit_operations(
-        node,
-        operations.clone(),
-        HistoryRequirement::Current,
+    let write = Write {
         deadline,
-    )
-    .await;
-    drop(in_flight);
-    let mut result = match response {
-        Ok((position, outcomes)) => pass_gate(node, position, is_import)
-            .await
-            .map(|()| outcomes.into_iter()),
-        Err(cause) => Err(cause),
+        is_import,
+        in_flight: Some(in_flight),
+        ..Write::new(node, operations.clone(), HistoryRequirement::Current)
     };
+    let mut result = (commit_write(node, write).await).map(|(_, outcomes)| outcomes.into_iter());
     let outcome = if result.is_ok() {
         "acknowledged"
     } else {
@@ -204,55 +198,92 @@ async fn write_batch(
     }
 }
 
-/// Has the leader write `operations` as one log entry, retrying across leader changes until
-/// `deadline`. Returns the entry's position and an outcome for each operation.
-///
-/// Every write of a client passes here. It succeeds only if the entry is in the history of one run
-/// of this node, and that history meets `requirement`.
-pub(crate) async fn commit_operations(
-    node: &Node,
+/// The arguments of [`commit_write`].
+struct Write {
     operations: Arc<Vec<Operation>>,
     requirement: HistoryRequirement,
+    /// The end of the retries across leader changes. The write gate has its own timeout.
     deadline: Instant,
+    is_import: bool,
+    /// Released before the wait for the write gate.
+    in_flight: Option<OwnedSemaphorePermit>,
+}
+
+impl Write {
+    fn new(
+        node: &Node,
+        operations: impl Into<Arc<Vec<Operation>>>,
+        requirement: HistoryRequirement,
+    ) -> Self {
+        Self {
+            operations: operations.into(),
+            requirement,
+            deadline: Instant::now() + node.get_request_timeout(),
+            is_import: false,
+            in_flight: None,
+        }
+    }
+}
+
+/// Has the leader write the operations, and waits for the durability that [their policies](crate::write_policy)
+/// state. Returns the position of the last log entry and an outcome for each operation.
+///
+/// Every write of a client passes here. It succeeds only if the entry is in the history of one run
+/// of this node, and that history meets the requirement. A store that is behind has no witness, so its
+/// writes get theirs with [`crate::Store::accept_loss`].
+async fn commit_write(
+    node: &Node,
+    write: Write,
 ) -> Result<(LogPosition, Vec<Outcome>), Unavailability> {
+    let (operations, requirement) = (&write.operations, write.requirement);
     let attempt = |replica: Arc<Replica>| {
         let request = Request::Write(operations.clone());
         async move {
-            requirement.check_run(node, &replica)?;
+            let is_behind = requirement.check_run(node, &replica)? == Err(HistoryError::Behind);
             let expected_leader = replica.get_leader_id().map(u64::from);
             let (position, outcomes): (LogPosition, Vec<Outcome>) = replica
                 .call_leader(|leader| node.links.call(leader, request, node.get_request_timeout()))
                 .await?;
             // The leader's node may have restarted, and lead another history under another ID.
             (Some(position.leader) == expected_leader)
-                .then_some((position, outcomes))
+                .then_some((position, outcomes, is_behind))
                 .ok_or(Unavailability::NoLeader)
         }
     };
-    let (position, outcomes) = node.retry_until(deadline, attempt).await?;
+    let (position, outcomes, is_behind) = node.retry_until(write.deadline, attempt).await?;
     if outcomes.len() != operations.len() {
         return Err(Unavailability::InvalidMessage);
+    }
+    drop(write.in_flight);
+    if get_durability(operations) == Durability::Witnessed && !is_behind {
+        pass_gate(node, position, write.is_import).await?;
     }
     Ok((position, outcomes))
 }
 
-/// Writes an operation that changes no level. It bypasses the queues and the write gate, so it
-/// waits neither for reports nor for other members.
-pub(crate) async fn commit_ungated_operation(
+/// Calls [`commit_write`] with `operations`, so that they wait behind no queued report.
+pub(crate) async fn commit_operations(
+    node: &Node,
+    operations: Vec<Operation>,
+    requirement: HistoryRequirement,
+) -> Result<(LogPosition, Vec<Outcome>), Unavailability> {
+    commit_write(node, Write::new(node, operations, requirement)).await
+}
+
+/// Like [`commit_operations`], for one operation.
+pub(crate) async fn commit_operation(
     node: &Node,
     operation: Operation,
     requirement: HistoryRequirement,
 ) -> Result<Outcome, Unavailability> {
-    let deadline = Instant::now() + node.get_request_timeout();
-    let (_, outcomes) =
-        commit_operations(node, Arc::new(vec![operation]), requirement, deadline).await?;
+    let (_, outcomes) = commit_operations(node, vec![operation], requirement).await?;
     Ok(outcomes[0])
 }
 
-/// Waits until the aggregators have a witness of every committed entry, and no standby answer can
-/// omit one, by writing an entry without effect.
+/// Waits until the aggregators have a witness of every committed entry, and no standby answer can omit one.
 pub(crate) async fn wait_for_publication(node: &Node) -> Result<(), Unavailability> {
-    commit_gated_operation(node, Operation::RaiseEpoch(0), false).await
+    let commit = commit_operation(node, Operation::Barrier, HistoryRequirement::Current);
+    commit.await.map(drop)
 }
 
 /// Discards the shards, and waits until the aggregators know that the member is withdrawn. It precedes
@@ -262,23 +293,17 @@ pub(crate) async fn withdraw_cover(node: &Node) -> Result<(), Unavailability> {
     if node.wait_for_history_check().await == Err(HistoryError::Behind) {
         return Ok(());
     }
-    // For an import, the publisher withdraws at once, and delays its rebuild.
-    commit_gated_operation(node, Operation::DiscardShards, true).await
-}
-
-async fn commit_gated_operation(
-    node: &Node,
-    operation: Operation,
-    is_import: bool,
-) -> Result<(), Unavailability> {
-    let deadline = Instant::now() + node.get_request_timeout();
-    let (operations, requirement) = (Arc::new(vec![operation]), HistoryRequirement::Current);
-    let (position, _) = commit_operations(node, operations, requirement, deadline).await?;
-    pass_gate(node, position, is_import).await
+    let operations = vec![Operation::DiscardShards, Operation::Barrier];
+    let write = Write {
+        // For an import, the publisher withdraws at once, and delays its rebuild.
+        is_import: true,
+        ..Write::new(node, operations, HistoryRequirement::Current)
+    };
+    commit_write(node, write).await.map(drop)
 }
 
 /// Waits until the current leader has `position` in its history, and its write gate passes it.
-pub(crate) async fn pass_gate(
+async fn pass_gate(
     node: &Node,
     position: LogPosition,
     is_import: bool,

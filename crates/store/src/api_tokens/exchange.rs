@@ -133,14 +133,7 @@ pub(super) async fn reconcile_tokens(
             .flatten()
             .copied()
             .map(Operation::ChangeApiToken);
-        let deadline = Instant::now() + node.get_request_timeout();
-        commit_operations(
-            node,
-            Arc::new(operations.collect()),
-            HistoryRequirement::Any,
-            deadline,
-        )
-        .await?;
+        commit_operations(node, operations.collect(), HistoryRequirement::Any).await?;
     }
     let token_count = groups.len();
     tracing::info!(

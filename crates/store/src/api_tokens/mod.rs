@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::{HistoryError, HistoryRequirement};
 use crate::store::Store;
-use crate::writer::commit_ungated_operation;
+use crate::writer::commit_operation;
 
 /// How long a request with an unknown token waits to learn whether another node just created it.
 const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -218,7 +218,7 @@ impl Store {
             };
             let operation = Operation::ChangeApiToken(change);
             let Outcome::ChangeApiToken(result) =
-                commit_ungated_operation(&node, operation, requirement).await?
+                commit_operation(&node, operation, requirement).await?
             else {
                 return Err(Unavailability::InvalidMessage);
             };

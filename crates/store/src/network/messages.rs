@@ -16,7 +16,7 @@ use crate::storage::snapshot::{Cursor, SnapshotOffer};
 use crate::storage::write_copies::WriteCopy;
 
 /// The ALPN name of the store's links.
-pub(crate) const PROTOCOL: &str = "nilhaven-store/5";
+pub(crate) const PROTOCOL: &str = "nilhaven-store/6";
 
 /// The encoded response to a [`Request`], whose type depends on the request.
 pub(crate) type Reply = Result<Bytes, Unavailability>;

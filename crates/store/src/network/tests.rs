@@ -55,6 +55,12 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
         Operation::Retokenize(create_report("case-1", &[2])),
         Operation::SetNormalizationVersion(2),
         Operation::Compact,
+        Operation::Purge {
+            report_id: "case-3".to_owned(),
+            revision: 2,
+            expires_at_ms: 7,
+        },
+        Operation::Barrier,
     ];
     let membership = Membership::new_with_defaults(vec![[raft_id].into()], []);
     let meta = SnapshotMeta {
@@ -196,14 +202,14 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn frames_match_the_version_5_fixture() {
+fn frames_match_the_version_6_fixture() {
     let lines: Vec<_> = encode_sample_frames().iter().map(hex::encode).collect();
     if std::env::var_os("UPDATE_FIXTURES").is_some() {
-        return std::fs::write("tests/fixtures/wire-v5.hex", lines.join("\n") + "\n").unwrap();
+        return std::fs::write("tests/fixtures/wire-v6.hex", lines.join("\n") + "\n").unwrap();
     }
     assert_eq!(
         lines.join("\n"),
-        include_str!("../../tests/fixtures/wire-v5.hex").trim_end()
+        include_str!("../../tests/fixtures/wire-v6.hex").trim_end()
     );
     for frame in encode_sample_frames() {
         assert_eq!(encode(&decode::<Frame>(&frame).unwrap()), frame);

@@ -179,21 +179,26 @@ pub(crate) enum HistoryRequirement {
 }
 
 impl HistoryRequirement {
-    /// Fails unless `replica` is the node's present run, and its check has the required result.
-    pub(crate) fn check_run(self, node: &Node, replica: &Replica) -> Result<(), Unavailability> {
+    /// Returns the result of the check. Fails unless it is the required one, and `replica` is the node's present run.
+    pub(crate) fn check_run(
+        self,
+        node: &Node,
+        replica: &Replica,
+    ) -> Result<Result<(), HistoryError>, Unavailability> {
         if node.get_replica()?.raft_id != replica.raft_id {
             return Err(Unavailability::Recovering);
         }
         let founder = (node.history.get_identity()).map(|identity| identity.generation_founder);
-        match (self, node.history.get_result()) {
+        let result = node.history.get_result();
+        match (self, result) {
             (Self::BehindInGeneration(expected), Err(HistoryError::Behind))
                 if founder == Some(expected) =>
             {
-                Ok(())
+                Ok(result)
             }
             (Self::Current, Ok(()))
             | (Self::Behind, Err(HistoryError::Behind))
-            | (Self::Any, _) => Ok(()),
+            | (Self::Any, _) => Ok(result),
             (_, Ok(())) | (_, Err(HistoryError::Unconfirmed)) => Err(Unavailability::Recovering),
             _ => Err(Unavailability::UnverifiedHistory),
         }

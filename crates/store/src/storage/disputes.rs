@@ -9,7 +9,6 @@
 //! | `wm`, notice ID | [`MatchedDispute`] |
 //! | `ws`, report ID | [`SharedSuspension`] |
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Bound;
 
@@ -24,7 +23,6 @@ use serde::{Deserialize, Serialize};
 use super::dispute_backup::SavedDispute;
 use super::engine::convert_error;
 use super::expiry::CLOCK_TOLERANCE_MS;
-use super::schema::ExpiryEntry;
 use super::state::{RECORDS, State};
 use super::transaction::Transaction;
 use crate::codec::{decode, encode};
@@ -461,21 +459,6 @@ impl Transaction<'_> {
 }
 
 impl State {
-    /// Returns the positions in expiry order of the reports that are suspended.
-    pub(crate) fn list_suspended_reports(&self) -> io::Result<BTreeSet<ExpiryEntry>> {
-        let is_suspended = |dispute: &MatchedDispute| dispute.decision == Some(Decision::Suspend);
-        let rows = self.list_dispute_rows(Table::Matched, &[], usize::MAX, is_suspended)?;
-        let suspensions = rows
-            .into_iter()
-            .flat_map(|(_, dispute)| dispute.suspensions);
-        Ok(BTreeSet::from_iter(suspensions.map(|suspension| {
-            ExpiryEntry {
-                expires_at_ms: suspension.expires_at_ms,
-                report_id: suspension.report_id,
-            }
-        })))
-    }
-
     /// Returns the first `limit` rows of `table` whose IDs follow `after` and that pass `filter`, with their IDs.
     pub(crate) fn list_dispute_rows<T: DeserializeOwned>(
         &self,

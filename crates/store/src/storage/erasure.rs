@@ -9,6 +9,7 @@ use nilhaven_crypto::storage::SearchKey;
 use serde::{Deserialize, Serialize};
 
 use super::Storage;
+use super::disputes::{SharedSuspension, Table};
 use super::engine::convert_error;
 use super::report_age::AgeLimit;
 use super::schema::{
@@ -19,6 +20,7 @@ use super::search::list_search_keys;
 use super::state::{CHANGES, COMPACTED_KEY, RECORDS, State, convert_index_error};
 use super::transaction::Transaction;
 use crate::codec::encode;
+use crate::raft_types::Outcome;
 use crate::report::{ReportState, RetractOutcome, StoredReport};
 
 /// The replicated part of the tracking.
@@ -70,6 +72,38 @@ impl Transaction<'_> {
         self.pending_rows
             .insert(create_report_key(report_id), Some(tombstone.encode()));
         Ok(outcome)
+    }
+
+    /// Applies [`crate::raft_types::Operation::Purge`]. The outcome is `Applied(false)` if the report stays.
+    pub(super) fn purge_report(
+        &mut self,
+        report_id: &str,
+        revision: u64,
+        expires_at_ms: i64,
+    ) -> io::Result<Outcome> {
+        let is_purgeable = match self.read_record(report_id)? {
+            Some(Record {
+                report: Some(report),
+                state,
+                ..
+            }) => {
+                state == ReportState::Expired
+                    && report.content.revision == revision
+                    && report.content.expires_at_ms == Some(expires_at_ms)
+                    && !self.is_report_suspended(report_id)?
+            }
+            // This may be a retry after a change of leader.
+            tombstone => tombstone.is_some_and(|tombstone| tombstone.is_erased),
+        };
+        match is_purgeable {
+            true => self.retract_report(report_id).map(Outcome::Retract),
+            false => Ok(Outcome::Applied(false)),
+        }
+    }
+
+    fn is_report_suspended(&self, report_id: &str) -> io::Result<bool> {
+        let row = self.read_row::<SharedSuspension>(Table::Suspended, report_id.as_bytes())?;
+        Ok(row.is_some())
     }
 
     /// Records that the files hold content that the state does not.

@@ -188,6 +188,12 @@ impl<'a> Transaction<'a> {
             Operation::Retract { report_id } => {
                 self.retract_report(report_id).map(Outcome::Retract)
             }
+            Operation::Purge {
+                report_id,
+                revision,
+                expires_at_ms,
+            } => self.purge_report(report_id, *revision, *expires_at_ms),
+            Operation::Barrier => Ok(Outcome::Applied(true)),
             Operation::Amend(report) => self.amend_report(report).map(Outcome::Save),
             Operation::Dispute(change) => self.change_disputes(change).map(Outcome::Dispute),
             Operation::ChangeLevel(change) => self.change_level(change).map(Outcome::Save),

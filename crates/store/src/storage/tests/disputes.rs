@@ -24,7 +24,7 @@ use crate::storage::schema::Progress;
 use crate::storage::transaction::Transaction;
 use crate::test_data::{create_entry, create_report};
 
-const NOW_MS: i64 = 1_800_000_000_000;
+pub(super) const NOW_MS: i64 = 1_800_000_000_000;
 const DAY_MS: i64 = 86_400_000;
 const PERIOD_MS: i64 = 60_000;
 const TOKEN: Token = Token([1; 16]);
@@ -43,7 +43,7 @@ fn create_dispute(number: u32, opened_at_ms: i64) -> OwnDispute {
     }
 }
 
-struct Machine {
+pub(super) struct Machine {
     storage: Storage,
     progress: Progress,
     log_index: u64,
@@ -51,7 +51,7 @@ struct Machine {
 }
 
 impl Machine {
-    async fn new() -> Self {
+    pub(super) async fn new() -> Self {
         let directory = TempDir::new().unwrap();
         let storage = open_storage(directory.path(), &StoreOptions::default()).await;
         let storage = storage.unwrap();
@@ -63,7 +63,7 @@ impl Machine {
         }
     }
 
-    fn apply_operation(&mut self, operation: Operation) -> Outcome {
+    pub(super) fn apply_operation(&mut self, operation: Operation) -> Outcome {
         let state = self.storage.machine.get_current().state;
         let mut transaction = Transaction::new(&state, self.progress.clone()).unwrap();
         let entry = create_entry(self.log_index, Some(NOW_MS), vec![operation]);
@@ -80,7 +80,7 @@ impl Machine {
     }
 
     /// Saves the reports `a` and `b` on [`TOKEN`], and receives and resolves a dispute about it.
-    fn receive_dispute(&mut self, number: u32) -> NoticeId {
+    pub(super) fn receive_dispute(&mut self, number: u32) -> NoticeId {
         self.apply_operation(Operation::Save(create_report("a", &[1, 2])));
         self.apply_operation(Operation::Save(create_report("b", &[1])));
         let receipt = Receipt {
@@ -96,7 +96,12 @@ impl Machine {
         id
     }
 
-    fn decide_dispute(&mut self, id: NoticeId, decision: Decision, unix_ms: i64) -> DisputeOutcome {
+    pub(super) fn decide_dispute(
+        &mut self,
+        id: NoticeId,
+        decision: Decision,
+        unix_ms: i64,
+    ) -> DisputeOutcome {
         self.apply_change(DisputeChange::Decide {
             id,
             decision,
@@ -117,7 +122,7 @@ impl Machine {
     }
 
     /// Returns the state and the expiry time of a report.
-    fn read_report(&self, report_id: &str) -> (ReportState, Option<i64>) {
+    pub(super) fn read_report(&self, report_id: &str) -> (ReportState, Option<i64>) {
         let state = self.storage.machine.get_current().state;
         let record = state.read_report(report_id.to_owned()).unwrap().unwrap();
         (

@@ -11,6 +11,7 @@ mod erasure;
 mod formats;
 mod initial;
 mod large_transactions;
+mod purge;
 mod recent;
 mod reference;
 mod report_age;

@@ -1,0 +1,76 @@
+//! A purge checks its precondition when it is applied.
+
+use nilhaven_api::Decision;
+
+use super::disputes::{Machine, NOW_MS};
+use crate::raft_types::{LogId, Operation, Outcome, RaftId, create_log_id};
+use crate::report::{ReportState, RetractOutcome, StoredReport};
+use crate::test_data::create_report;
+use crate::write_copies::create_copy;
+
+const PAST_MS: i64 = NOW_MS - 1000;
+const SKIPPED: Outcome = Outcome::Applied(false);
+
+fn create_revision(revision: u64, expires_at_ms: Option<i64>) -> StoredReport {
+    let mut report = create_report("a", &[1, 2]);
+    (report.content.revision, report.content.expires_at_ms) = (revision, expires_at_ms);
+    report
+}
+
+fn create_purge(revision: u64, expires_at_ms: i64) -> Operation {
+    Operation::Purge {
+        report_id: "a".to_owned(),
+        revision,
+        expires_at_ms,
+    }
+}
+
+#[tokio::test]
+async fn purge_retracts_only_the_expired_revision_that_it_names() {
+    let mut machine = Machine::new().await;
+    assert_eq!(machine.apply_operation(create_purge(1, PAST_MS)), SKIPPED);
+    machine.apply_operation(Operation::Save(create_revision(1, Some(PAST_MS))));
+    assert_eq!(machine.read_report("a").0, ReportState::Expired);
+
+    machine.apply_operation(Operation::Amend(create_revision(2, Some(NOW_MS + 1))));
+    for purge in [create_purge(1, PAST_MS), create_purge(2, NOW_MS + 1)] {
+        assert_eq!(machine.apply_operation(purge), SKIPPED);
+    }
+    assert_eq!(machine.read_report("a").0, ReportState::Live);
+
+    machine.apply_operation(Operation::Amend(create_revision(3, Some(PAST_MS))));
+    for purge in [create_purge(1, PAST_MS), create_purge(3, PAST_MS - 1)] {
+        assert_eq!(machine.apply_operation(purge), SKIPPED);
+    }
+    for expected in [RetractOutcome::Retracted, RetractOutcome::AlreadyRetracted] {
+        let outcome = machine.apply_operation(create_purge(3, PAST_MS));
+        assert_eq!(outcome, Outcome::Retract(expected));
+    }
+}
+
+#[tokio::test]
+async fn purge_skips_a_suspended_report_until_the_dispute_is_decided() {
+    let mut machine = Machine::new().await;
+    let id = machine.receive_dispute(1);
+    machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+    machine.apply_operation(Operation::Amend(create_revision(5, Some(PAST_MS))));
+    assert_eq!(machine.apply_operation(create_purge(5, PAST_MS)), SKIPPED);
+
+    machine.decide_dispute(id, Decision::Uphold, NOW_MS);
+    assert_eq!(
+        machine.apply_operation(create_purge(5, PAST_MS)),
+        Outcome::Retract(RetractOutcome::Retracted)
+    );
+}
+
+#[test]
+fn write_copy_keeps_an_applied_purge_with_its_precondition() {
+    let log_id: LogId = create_log_id(1, RaftId::new(7, 0), 1);
+    let operations = [create_purge(1, PAST_MS), create_purge(2, PAST_MS)];
+    let outcomes = [SKIPPED, Outcome::Retract(RetractOutcome::Retracted)];
+    let copy = create_copy(log_id, &operations, &outcomes);
+    assert!(matches!(
+        copy.operations[..],
+        [Operation::Purge { revision: 2, .. }]
+    ));
+}

@@ -1,0 +1,128 @@
+//! What each kind of write needs: its copies, its witness, its write copy, and its changed rows for backups.
+//!
+//! No match in this file has a wildcard for the operation, so a new kind does not compile without an entry.
+
+use nilhaven_api::StatisticsRow;
+
+use crate::raft_types::Operation;
+use crate::storage::disputes::DisputeChange;
+
+/// What precedes the acknowledgement of a write, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Durability {
+    /// A majority of the nodes has synced it.
+    Committed,
+    /// The required number of machines have synced it, so it survives the loss of two disks.
+    Replicated,
+    /// The write gate has also passed it: disks that lack it are behind, and no standby answer omits it.
+    Witnessed,
+}
+
+/// What a [write copy](crate::write_copies) keeps of an operation that has succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CopyContent {
+    /// The leader derives it again, or the nodes keep it in other files.
+    Nothing,
+    /// The operation, which is safe to repeat in a later history.
+    Operation,
+}
+
+/// The rows that an operation can change, of those that a backup has.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ChangedRows<'a> {
+    Nothing,
+    /// The record with this ID.
+    Report(&'a str),
+    /// Own or matched disputes, and the reports of [`DisputeChange::list_decided_disputes`].
+    Disputes(&'a DisputeChange),
+    ApiTokens,
+    Statistics,
+    AuditLog,
+    ServiceLevels,
+}
+
+pub(crate) struct WritePolicy<'a> {
+    pub durability: Durability,
+    pub copy_content: CopyContent,
+    pub changed_rows: ChangedRows<'a>,
+}
+
+impl Operation {
+    pub(crate) fn get_policy(&self) -> WritePolicy<'_> {
+        use ChangedRows as Rows;
+        use CopyContent as Copy;
+        use Durability::{Committed, Replicated, Witnessed};
+        let (durability, copy_content, changed_rows) = match self {
+            Self::Save(report) | Self::Amend(report) => {
+                let rows = Rows::Report(&report.content.report_id);
+                (Witnessed, Copy::Operation, rows)
+            }
+            // Its commit has the witness.
+            Self::Stage(report) => {
+                let rows = Rows::Report(&report.content.report_id);
+                (Replicated, Copy::Operation, rows)
+            }
+            Self::Retract { report_id } | Self::Purge { report_id, .. } => {
+                (Witnessed, Copy::Operation, Rows::Report(report_id))
+            }
+            Self::ChangeLevel(change) => {
+                (Witnessed, Copy::Operation, Rows::Report(&change.report_id))
+            }
+            Self::Dispute(change) => match &**change {
+                DisputeChange::Open(_)
+                | DisputeChange::Close(_)
+                | DisputeChange::Decide { .. }
+                | DisputeChange::Freeze(..)
+                | DisputeChange::Restore(_) => (Witnessed, Copy::Operation, Rows::Disputes(change)),
+                // The relays offer a notice until it expires, and its ballot has the witness.
+                DisputeChange::Resolve(..) => (Replicated, Copy::Operation, Rows::Disputes(change)),
+                DisputeChange::Receive(_) => (Replicated, Copy::Operation, Rows::Nothing),
+                DisputeChange::Delete(_) => (Replicated, Copy::Nothing, Rows::Nothing),
+            },
+            Self::MergeStatistics(row) => match row {
+                StatisticsRow::Outcome(..) => (Witnessed, Copy::Operation, Rows::Statistics),
+                // No client is told of a node's counts.
+                StatisticsRow::Counts { .. } => (Replicated, Copy::Operation, Rows::Statistics),
+            },
+            // Reads must outlast a missing node. The entry of a write precedes it in the log.
+            Self::Audit(_) => (Committed, Copy::Nothing, Rows::AuditLog),
+            Self::PruneAudit(_) => (Witnessed, Copy::Nothing, Rows::AuditLog),
+            Self::SetApproval(_) => (Replicated, Copy::Nothing, Rows::Nothing),
+            // No other organization may prevent a revocation. `api_tokens` adds the fence and the witness.
+            Self::ChangeApiToken(_) => (Replicated, Copy::Nothing, Rows::ApiTokens),
+            Self::RestoreServiceLevel { .. } => (Replicated, Copy::Nothing, Rows::ServiceLevels),
+            Self::Barrier => (Witnessed, Copy::Nothing, Rows::Nothing),
+            Self::RaiseEpoch(_)
+            | Self::RequestSweep
+            | Self::Compact
+            | Self::CommitStaged { .. } => (Replicated, Copy::Nothing, Rows::Nothing),
+            // The leader's own tasks, which a successor repeats.
+            Self::Retokenize(report) => {
+                let rows = Rows::Report(&report.content.report_id);
+                (Committed, Copy::Nothing, rows)
+            }
+            Self::ApplyServiceReply(_) | Self::RecordAnswers(_) | Self::ActivateLevels { .. } => {
+                (Committed, Copy::Nothing, Rows::ServiceLevels)
+            }
+            Self::SetScorer(_)
+            | Self::BeginShard { .. }
+            | Self::CommitShard { .. }
+            | Self::DiscardShards
+            | Self::SetNormalizationVersion(_)
+            | Self::StartPeriodicSweep
+            | Self::StartLookAhead
+            | Self::ApplyReportAge(_) => (Committed, Copy::Nothing, Rows::Nothing),
+        };
+        WritePolicy {
+            durability,
+            copy_content,
+            changed_rows,
+        }
+    }
+}
+
+/// Returns the highest durability that one of `operations` needs.
+pub(crate) fn get_durability(operations: &[Operation]) -> Durability {
+    let durabilities = (operations.iter()).map(|operation| operation.get_policy().durability);
+    durabilities.max().unwrap_or(Durability::Committed)
+}
