@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use jsonwebtoken::DecodingKey;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use nilhaven_config::{ConfigError, OidcSection};
 use reqwest::header::{AGE, DATE, HeaderMap};
@@ -123,7 +124,15 @@ pub(super) async fn fetch_snapshot(
 /// Anybody could sign with a symmetric key that the provider has published.
 fn is_public_signing_key(key: &Jwk) -> bool {
     use AlgorithmParameters::{EllipticCurve, OctetKeyPair, RSA};
-    matches!(key.algorithm, RSA(_) | EllipticCurve(_) | OctetKeyPair(_))
+    // The library panics on an Ed25519 key of under 32 bytes.
+    let has_ed25519_length =
+        |key: DecodingKey| key.try_get_as_bytes().is_ok_and(|bytes| bytes.len() == 32);
+    let is_usable = match key.algorithm {
+        RSA(_) | EllipticCurve(_) => true,
+        OctetKeyPair(_) => DecodingKey::from_jwk(key).is_ok_and(has_ed25519_length),
+        _ => false,
+    };
+    is_usable
         && matches!(
             key.common.public_key_use,
             None | Some(PublicKeyUse::Signature)
@@ -169,5 +178,20 @@ fn reject_response(url: &str, cause: impl ToString) -> OidcError {
     OidcError::InvalidResponse {
         url: url.to_owned(),
         cause: cause.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ed25519_key_needs_32_bytes() {
+        for (digit_count, expected) in [(0, false), (42, false), (43, true), (44, false)] {
+            let key =
+                serde_json::json!({"kty": "OKP", "crv": "Ed25519", "x": "A".repeat(digit_count)});
+            let key = serde_json::from_value(key).unwrap();
+            assert_eq!(is_public_signing_key(&key), expected, "{digit_count}");
+        }
     }
 }
