@@ -54,8 +54,8 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 struct FixedBackend;
 
 impl NodeBackend for FixedBackend {
-    fn is_ready(&self) -> bool {
-        true
+    fn list_not_ready_reasons(&self) -> Vec<String> {
+        Vec::new()
     }
 
     async fn get_status(&self) -> NodeStatus {

@@ -29,12 +29,13 @@ pub(crate) const UNSUPPORTED: &str = "this backend serves queries only";
 /// The provided methods, here and in [`MemberBackend`], are those of a benchmark's backend that
 /// serves queries only: it has no manifest and no reports, and refuses to change either.
 pub trait NodeBackend: Send + Sync + 'static {
-    /// Returns whether the node has caught up and has its quorums.
-    fn is_ready(&self) -> bool;
+    /// Returns what the node lacks to have caught up and to have its quorums; nothing if it is ready.
+    /// It runs on a query thread, so it must not use the disk.
+    fn list_not_ready_reasons(&self) -> Vec<String>;
 
     /// Returns whether the node can get verdicts, which does not require its report store.
     fn can_serve_queries(&self) -> bool {
-        self.is_ready()
+        self.list_not_ready_reasons().is_empty()
     }
 
     /// Returns the node's state, for `/v1/status` and `/metrics`.

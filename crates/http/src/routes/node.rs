@@ -43,11 +43,12 @@ impl<B: NodeBackend> NodeRoutes<B> {
             // OPTIONS is the default method of HAProxy's health checks.
             (&Method::GET | &Method::OPTIONS, "/healthz") => Ok(create_response(TEXT, "ok\n")),
             (&Method::GET | &Method::OPTIONS, "/readyz") => {
-                self.report_readiness(self.backend.is_ready()).await
+                let reasons = self.backend.list_not_ready_reasons();
+                report_readiness((!reasons.is_empty()).then_some(reasons))
             }
             (&Method::GET | &Method::OPTIONS, "/readyz/queries") => {
-                self.report_readiness(self.backend.can_serve_queries())
-                    .await
+                let is_failing = !self.backend.can_serve_queries();
+                report_readiness(is_failing.then(|| self.backend.list_not_ready_reasons()))
             }
             (&Method::GET, "/metrics") => {
                 // The token is optional here, but a wrong one must not silently hide series.
@@ -96,14 +97,6 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 }
             }
         }
-    }
-
-    async fn report_readiness(&self, is_ready: bool) -> Result<Response, Rejection> {
-        if is_ready {
-            return Ok(create_response(TEXT, "ready\n"));
-        }
-        let reasons = self.backend.get_status().await.not_ready_reasons;
-        Err(Rejection::new(ProblemCode::NotReady, reasons.join("; ")))
     }
 
     async fn get_status(&self) -> Status {
@@ -157,5 +150,13 @@ impl<B: NodeBackend> NodeRoutes<B> {
             .set_injection(injection.clone())
             .map_err(|error| Rejection::new(ProblemCode::NotFound, error.to_string()))?;
         Ok(create_json_response(&injection))
+    }
+}
+
+/// `reasons` is `None` if the node is ready.
+fn report_readiness(reasons: Option<Vec<String>>) -> Result<Response, Rejection> {
+    match reasons {
+        None => Ok(create_response(TEXT, "ready\n")),
+        Some(reasons) => Err(Rejection::new(ProblemCode::NotReady, reasons.join("; "))),
     }
 }

@@ -23,6 +23,7 @@ pub const COMMITTEE_UNIX_MS: u64 = 0x0194_3f2e_7c00;
 pub struct MockBackend {
     pub member_secret: [u8; 32],
     pub status: Mutex<NodeStatus>,
+    pub status_count: AtomicUsize,
     pub is_token_revoked: AtomicBool,
     pub lacks_committee_time: AtomicBool,
     pub token_check_count: AtomicUsize,
@@ -57,8 +58,13 @@ pub struct MockBackend {
 }
 
 impl NodeBackend for MockBackend {
-    fn is_ready(&self) -> bool {
-        self.status.lock().ready
+    fn list_not_ready_reasons(&self) -> Vec<String> {
+        let status = self.status.lock();
+        match (status.ready, &status.not_ready_reasons[..]) {
+            (true, _) => Vec::new(),
+            (false, []) => vec!["starting".to_owned()],
+            (false, reasons) => reasons.to_vec(),
+        }
     }
 
     fn can_serve_queries(&self) -> bool {
@@ -67,6 +73,7 @@ impl NodeBackend for MockBackend {
     }
 
     async fn get_status(&self) -> NodeStatus {
+        self.status_count.fetch_add(1, Ordering::Relaxed);
         self.status.lock().clone()
     }
 

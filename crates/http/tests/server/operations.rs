@@ -281,6 +281,13 @@ async fn query_readiness_does_not_require_the_store() {
         let reply = node.send_with_token("GET /readyz/queries", None, "").await;
         assert_eq!(reply.status, expected_status);
     }
+    // A probe runs on a query thread, and the whole status reads the data directory.
+    assert_eq!(
+        node.backend
+            .status_count
+            .load(std::sync::atomic::Ordering::Relaxed),
+        0
+    );
 }
 
 #[tokio::test]

@@ -84,66 +84,6 @@ impl Node {
         }
     }
 
-    fn list_not_ready_reasons(&self) -> Vec<String> {
-        let mut reasons = Vec::new();
-        let versions = self.manifests.get_versions();
-        // A committee that no routing entry uses yet only serves the OPRF.
-        let is_routed = self
-            .position
-            .find_routing_entry(&versions.get_newest().manifest)
-            .is_some();
-        let acceptor = self
-            .driver
-            .lock_node()
-            .get_coordinator()
-            .get_acceptor_state();
-        if acceptor.is_disk_full {
-            reasons.push(FULL_DISK_REASON.to_owned());
-        } else if let Some(error) = &self.disk.lock().error {
-            reasons.push(format!("the decision store failed: {error}"));
-        } else if let Some(watermark_ms) = acceptor.future_watermark_ms {
-            reasons.push(describe_future_watermark(watermark_ms));
-        } else if acceptor.is_disk_stalled {
-            reasons.push(STALLED_DISK_REASON.to_owned());
-        } else if acceptor.is_in_handover {
-            reasons.push("the acceptor waits for the handover from older committees".to_owned());
-        } else if is_routed && !acceptor.is_voting {
-            let wait = self.describe_recovery_wait();
-            reasons.push(
-                wait.unwrap_or_else(|| "the acceptor is recovering from its peers".to_owned()),
-            );
-            reasons.extend(acceptor.is_superseded.then(|| SUPERSEDED_REASON.to_owned()));
-        }
-        if is_routed
-            && !self
-                .driver
-                .lock_node()
-                .get_coordinator()
-                .is_coordinating(read_monotonic())
-        {
-            reasons.push("no quorum of voting aggregators is reachable".to_owned());
-        }
-        // Each fault above also explains one of the relay.
-        if reasons.is_empty() {
-            reasons.extend(self.describe_standby_fault());
-        }
-        if !self
-            .is_key_share_correct
-            .load(std::sync::atomic::Ordering::Relaxed)
-        {
-            reasons.push("the OPRF key share does not match the manifest".to_owned());
-        }
-        let newest = versions.get(versions.get_newest().manifest.version);
-        if newest.is_some_and(|version| version.secrets.seeds.is_empty()) {
-            reasons.push(
-                "a member's mask seeds do not decrypt; the log names it, and a version with \
-                 --rotate-seeds replaces them"
-                    .to_owned(),
-            );
-        }
-        self.driver.network.explain_not_ready_reasons(reasons)
-    }
-
     fn list_peer_links(&self, consortium: &Consortium) -> Vec<AggregatorLink> {
         let peers = (0..).zip(&consortium.manifest.aggregators);
         peers
@@ -231,8 +171,64 @@ impl Node {
 }
 
 impl NodeBackend for Node {
-    fn is_ready(&self) -> bool {
-        self.list_not_ready_reasons().is_empty()
+    fn list_not_ready_reasons(&self) -> Vec<String> {
+        let mut reasons = Vec::new();
+        let versions = self.manifests.get_versions();
+        // A committee that no routing entry uses yet only serves the OPRF.
+        let is_routed = self
+            .position
+            .find_routing_entry(&versions.get_newest().manifest)
+            .is_some();
+        let acceptor = self
+            .driver
+            .lock_node()
+            .get_coordinator()
+            .get_acceptor_state();
+        if acceptor.is_disk_full {
+            reasons.push(FULL_DISK_REASON.to_owned());
+        } else if let Some(error) = &self.disk.lock().error {
+            reasons.push(format!("the decision store failed: {error}"));
+        } else if let Some(watermark_ms) = acceptor.future_watermark_ms {
+            reasons.push(describe_future_watermark(watermark_ms));
+        } else if acceptor.is_disk_stalled {
+            reasons.push(STALLED_DISK_REASON.to_owned());
+        } else if acceptor.is_in_handover {
+            reasons.push("the acceptor waits for the handover from older committees".to_owned());
+        } else if is_routed && !acceptor.is_voting {
+            let wait = self.describe_recovery_wait();
+            reasons.push(
+                wait.unwrap_or_else(|| "the acceptor is recovering from its peers".to_owned()),
+            );
+            reasons.extend(acceptor.is_superseded.then(|| SUPERSEDED_REASON.to_owned()));
+        }
+        if is_routed
+            && !self
+                .driver
+                .lock_node()
+                .get_coordinator()
+                .is_coordinating(read_monotonic())
+        {
+            reasons.push("no quorum of voting aggregators is reachable".to_owned());
+        }
+        // Each fault above also explains one of the relay.
+        if reasons.is_empty() {
+            reasons.extend(self.describe_standby_fault());
+        }
+        if !self
+            .is_key_share_correct
+            .load(std::sync::atomic::Ordering::Relaxed)
+        {
+            reasons.push("the OPRF key share does not match the manifest".to_owned());
+        }
+        let newest = versions.get(versions.get_newest().manifest.version);
+        if newest.is_some_and(|version| version.secrets.seeds.is_empty()) {
+            reasons.push(
+                "a member's mask seeds do not decrypt; the log names it, and a version with \
+                 --rotate-seeds replaces them"
+                    .to_owned(),
+            );
+        }
+        self.driver.network.explain_not_ready_reasons(reasons)
     }
 
     async fn get_status(&self) -> NodeStatus {

@@ -45,48 +45,6 @@ impl Node {
         ))
     }
 
-    fn list_not_ready_reasons(&self) -> Vec<String> {
-        let has_quorums = self.driver.lock_node().has_quorums(read_clocks());
-        let is_announced = self.driver.lock_node().is_responder_ready();
-        let mut reasons = Vec::new();
-        if !has_quorums {
-            reasons.push(
-                "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
-            );
-        }
-        let refusal_end_ms = self.driver.lock_node().find_loss_refusal_end_ms();
-        reasons.extend(refusal_end_ms.map(super::log_record_file::describe_lost_values));
-        let wait = self.describe_recovery_wait();
-        reasons.extend(wait.clone());
-        if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {
-            reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
-        } else if self.store.get_status().awaits_first_sweep {
-            reasons.push("the scoring service has not finished its first sweep".to_owned());
-        } else if wait.is_none() && self.store.is_expiry_uncertain() {
-            let cause = self.agreed_clock.describe_error();
-            let cause = cause.as_deref().unwrap_or("their expiry is overdue");
-            reasons.push(format!("it is uncertain which reports count: {cause}"));
-        } else if wait.is_none() && !self.store.is_ready() {
-            reasons.push("the report store has not confirmed that it is up to date".to_owned());
-        }
-        if let Err(error) = self.store.check_fence()
-            && (reasons.is_empty() || error == FenceError::LaterHistory)
-        {
-            reasons.push(error.to_string());
-        }
-        // A node that only awaits an approval must keep receiving reports from its load balancer.
-        if reasons.is_empty() && !is_announced && !self.manifests.get_versions().awaits_approval() {
-            reasons.push("the node is not offering to score batches".to_owned());
-        }
-        if reasons.is_empty() && !self.standby.has_caught_up() {
-            reasons.push(
-                "the node is loading or fetching the standby tables that its siblings hold"
-                    .to_owned(),
-            );
-        }
-        self.driver.network.explain_not_ready_reasons(reasons)
-    }
-
     fn differs_from_recommended(&self, scorer: &ScorerSettings) -> bool {
         let versions = self.manifests.get_versions();
         match parse_recommended_scorer(&versions.get_newest().manifest) {
@@ -158,8 +116,46 @@ fn list_aggregator_links(state: &MemberNode, network: &Network) -> Vec<Aggregato
 }
 
 impl NodeBackend for Node {
-    fn is_ready(&self) -> bool {
-        self.list_not_ready_reasons().is_empty()
+    fn list_not_ready_reasons(&self) -> Vec<String> {
+        let has_quorums = self.driver.lock_node().has_quorums(read_clocks());
+        let is_announced = self.driver.lock_node().is_responder_ready();
+        let mut reasons = Vec::new();
+        if !has_quorums {
+            reasons.push(
+                "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
+            );
+        }
+        let refusal_end_ms = self.driver.lock_node().find_loss_refusal_end_ms();
+        reasons.extend(refusal_end_ms.map(super::log_record_file::describe_lost_values));
+        let wait = self.describe_recovery_wait();
+        reasons.extend(wait.clone());
+        if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {
+            reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
+        } else if self.store.get_status().awaits_first_sweep {
+            reasons.push("the scoring service has not finished its first sweep".to_owned());
+        } else if wait.is_none() && self.store.is_expiry_uncertain() {
+            let cause = self.agreed_clock.describe_error();
+            let cause = cause.as_deref().unwrap_or("their expiry is overdue");
+            reasons.push(format!("it is uncertain which reports count: {cause}"));
+        } else if wait.is_none() && !self.store.is_ready() {
+            reasons.push("the report store has not confirmed that it is up to date".to_owned());
+        }
+        if let Err(error) = self.store.check_fence()
+            && (reasons.is_empty() || error == FenceError::LaterHistory)
+        {
+            reasons.push(error.to_string());
+        }
+        // A node that only awaits an approval must keep receiving reports from its load balancer.
+        if reasons.is_empty() && !is_announced && !self.manifests.get_versions().awaits_approval() {
+            reasons.push("the node is not offering to score batches".to_owned());
+        }
+        if reasons.is_empty() && !self.standby.has_caught_up() {
+            reasons.push(
+                "the node is loading or fetching the standby tables that its siblings hold"
+                    .to_owned(),
+            );
+        }
+        self.driver.network.explain_not_ready_reasons(reasons)
     }
 
     fn can_serve_queries(&self) -> bool {
