@@ -7,7 +7,8 @@ use std::{
 };
 
 use nilhaven_scoring::ScoringInjection;
-use nilhaven_transport::certificates::{ClientTrust, parse_revocation_lists};
+use nilhaven_transport::certificates::parse_revocation_lists;
+use nilhaven_transport::{ClientTrust, ClientTrustError};
 use nilhaven_transport::{LinkDelays, Site};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -114,10 +115,14 @@ impl HttpSection {
             parse_revocation_lists(&read_text(path)?)
                 .map_err(|_| ConfigError::describe_malformed(path, "no valid PEM revocation list"))
         };
-        Ok(Some(ClientTrust {
-            ca_certificates: load_certificates(ca_path)?,
-            revocation_lists: client_crl.as_ref().map_or(Ok(Vec::new()), load_lists)?,
-        }))
+        let lists = client_crl.as_ref().map_or(Ok(Vec::new()), load_lists)?;
+        let trust = ClientTrust::new(&load_certificates(ca_path)?, &lists);
+        trust.map(Some).map_err(|error| match (&error, client_crl) {
+            (ClientTrustError::RevocationList(..), Some(path)) => {
+                ConfigError::describe_malformed(path, error.to_string())
+            }
+            _ => ConfigError::describe_malformed(ca_path, error.to_string()),
+        })
     }
 
     fn validate(&self) -> Result<(), ConfigError> {

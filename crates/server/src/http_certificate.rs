@@ -64,7 +64,8 @@ impl CertificateReloader {
     async fn reload_client_trust(&self, verifier: &ClientVerifier) -> anyhow::Result<()> {
         let http = self.http.clone();
         let trust = tokio::task::spawn_blocking(move || http.load_client_trust()).await??;
-        Ok(verifier.set_trust(trust.context("http.tls.client_ca is not set")?)?)
+        verifier.set_trust(trust.context("http.tls.client_ca is not set")?);
+        Ok(())
     }
 
     /// Returns the expiry time of the new certificate.

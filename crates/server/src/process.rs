@@ -93,11 +93,8 @@ pub async fn bind_http(
     let tls = http.load_tls()?;
     let mut options = ServerOptions::new(http.api_token.as_str());
     options.recovery_token = http.recovery_token.clone().map(|token| token.0);
-    if let Some(trust) = http.load_client_trust()? {
-        let verifier =
-            ClientVerifier::new(trust).context("http.tls.client_ca or client_crl is unusable")?;
-        options.client_verifier = Some(verifier.into());
-    }
+    options.client_verifier =
+        (http.load_client_trust()?).map(|trust| ClientVerifier::new(trust).into());
     options.requires_approval = http.require_approval.unwrap_or_default();
     options.oidc = http.oidc.clone().map(OidcVerifier::start).transpose()?;
     if let Some(timeout_s) = http.idle_timeout_s {

@@ -37,15 +37,6 @@ impl Clone for TlsIdentity {
     }
 }
 
-/// Which client certificates a server accepts.
-#[derive(Clone, Debug)]
-pub struct ClientTrust {
-    /// The trust anchors.
-    pub ca_certificates: Vec<CertificateDer<'static>>,
-    /// If there is any, the issuer of each client's certificate must have one.
-    pub revocation_lists: Vec<CertificateRevocationListDer<'static>>,
-}
-
 /// Why a certificate could not be issued or parsed.
 #[derive(Debug, thiserror::Error)]
 pub enum CertificateError {

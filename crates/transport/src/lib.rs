@@ -6,6 +6,7 @@
 
 pub mod capture;
 pub mod certificates;
+mod client_trust;
 mod connection;
 mod cookies;
 mod counters;
@@ -26,6 +27,7 @@ mod tls;
 mod trust;
 mod wake_timer;
 
+pub use client_trust::{ClientTrust, ClientTrustError};
 pub use cookies::set_rollback_handler;
 pub use endpoint::{ByteCounts, DEFAULT_IDLE_TIMEOUT, Endpoint, EndpointConfig, Event, Handler};
 pub use error::{StartError, TrustError};

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use nilhaven_api::{QueryRequest, QueryResponse, TimeRange};
 use nilhaven_client::{Client, ClientConfig};
 use nilhaven_http::{ClientVerifier, ServerOptions, TlsIdentity};
+use nilhaven_transport::ClientTrust;
 use nilhaven_transport::certificates::{
-    ClientTrust, generate_ca, issue_server_certificate, parse_certificate_chain, parse_private_key,
+    generate_ca, issue_server_certificate, parse_certificate_chain, parse_private_key,
 };
 use rcgen::{CertificateParams, Issuer, KeyPair};
 
@@ -21,12 +22,10 @@ async fn each_request_checks_the_certificate_by_the_nodes_time_range() {
         certificate_chain: parse_certificate_chain(&server.certificate_pem).unwrap(),
         private_key: parse_private_key(&server.private_key_pem).unwrap(),
     };
-    let trust = ClientTrust {
-        ca_certificates: parse_certificate_chain(&ca.certificate_pem).unwrap(),
-        revocation_lists: Vec::new(),
-    };
+    let anchors = parse_certificate_chain(&ca.certificate_pem).unwrap();
+    let trust = ClientTrust::new(&anchors, &[]).unwrap();
     let options = ServerOptions {
-        client_verifier: Some(Arc::new(ClientVerifier::new(trust).unwrap())),
+        client_verifier: Some(Arc::new(ClientVerifier::new(trust))),
         ..ServerOptions::new(TOKEN)
     };
     let node = TestNode::start_member_with(MockBackend::default(), Some(identity), options).await;

@@ -1,0 +1,130 @@
+//! Which certificates of HTTP clients a node trusts.
+
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, TrustAnchor, UnixTime};
+use webpki::{
+    CertRevocationList, EndEntityCert, Error, KeyUsage, OwnedCertRevocationList,
+    RevocationCheckDepth, RevocationOptionsBuilder, UnknownStatusPolicy, VerifiedPath,
+};
+
+use crate::tls::PROVIDER;
+
+/// The CAs of clients, and their revocation lists.
+#[derive(Debug)]
+pub struct ClientTrust {
+    anchors: Vec<TrustAnchor<'static>>,
+    /// If there is any, the issuer of each client's certificate must have one.
+    revocation_lists: Vec<CertRevocationList<'static>>,
+}
+
+/// Why a [`ClientTrust`] could not be created. Each variant has the item's number, from 1.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientTrustError {
+    /// A CA certificate is malformed.
+    #[error("certificate {0} is unusable: {1}")]
+    Certificate(usize, Error),
+    /// A revocation list is malformed, or of an unsupported kind.
+    #[error(
+        "revocation list {0} is unusable: {1}; expected a complete list of version 2, \
+         which `openssl ca -gencrl` writes if `crlnumber` is configured"
+    )]
+    RevocationList(usize, Error),
+}
+
+impl ClientTrust {
+    /// Parses the trust anchors and the revocation lists.
+    pub fn new(
+        ca_certificates: &[CertificateDer<'_>],
+        revocation_lists: &[CertificateRevocationListDer<'_>],
+    ) -> Result<Self, ClientTrustError> {
+        let anchors = (1..).zip(ca_certificates).map(|(number, der)| {
+            (webpki::anchor_from_trusted_cert(der).map(|anchor| anchor.to_owned()))
+                .map_err(|cause| ClientTrustError::Certificate(number, cause))
+        });
+        let lists = (1..).zip(revocation_lists).map(|(number, der)| {
+            (OwnedCertRevocationList::from_der(der).map(CertRevocationList::from))
+                .map_err(|cause| ClientTrustError::RevocationList(number, cause))
+        });
+        Ok(Self {
+            anchors: anchors.collect::<Result<_, _>>()?,
+            revocation_lists: lists.collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Returns the certificates of a path from `leaf` to an anchor that is valid at `time` and not
+    /// revoked, leaf first and without the anchor.
+    pub fn find_path(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        time: UnixTime,
+    ) -> Result<Vec<CertificateDer<'static>>, Error> {
+        let leaf = EndEntityCert::try_from(leaf)?;
+        let path = leaf.verify_for_usage(
+            PROVIDER.signature_verification_algorithms.all,
+            &self.anchors,
+            intermediates,
+            time,
+            KeyUsage::client_auth(),
+            None,
+            Some(&|path| self.check_revocation(path, time)),
+        )?;
+        let issuers = path.intermediate_certificates().map(|issuer| issuer.der());
+        let certificates = [leaf.der()].into_iter().chain(issuers);
+        Ok(certificates.map(CertificateDer::into_owned).collect())
+    }
+
+    /// Fails if any list of its issuer's key revokes a certificate of `path`, or if the leaf has no list.
+    ///
+    /// Of several lists, webpki uses only the first with the issuer's name, whatever its key or its
+    /// number. So each list is passed alone.
+    fn check_revocation(&self, path: &VerifiedPath<'_>, time: UnixTime) -> Result<(), Error> {
+        use RevocationCheckDepth::{Chain, EndEntity};
+        let leaf = path.end_entity();
+        let anchors = std::slice::from_ref(path.anchor());
+        let issuers = Vec::from_iter(path.intermediate_certificates().map(|issuer| issuer.der()));
+        let verify_with = |list, depth, policy| {
+            let lists = [list];
+            let options = RevocationOptionsBuilder::new(&lists).expect("there is one list");
+            let options = options.with_depth(depth).with_status_policy(policy);
+            leaf.verify_for_usage(
+                PROVIDER.signature_verification_algorithms.all,
+                anchors,
+                &issuers,
+                time,
+                KeyUsage::client_auth(),
+                Some(options.build()),
+                None,
+            )
+            .map(drop)
+        };
+        let issuer_depths = (path.intermediate_certificates()).map(|issuer| (issuer, Chain));
+        for (certificate, depth) in issuer_depths.chain([(&**leaf, EndEntity)]) {
+            for list in self.iter_lists(certificate.issuer()) {
+                if list.find_serial(certificate.serial())?.is_some()
+                    && let Err(cause) = verify_with(list, depth, UnknownStatusPolicy::Allow)
+                    && !is_signed_by_another_key(&cause)
+                {
+                    return Err(cause);
+                }
+            }
+        }
+        let has_list = (self.iter_lists(leaf.issuer()))
+            .any(|list| verify_with(list, EndEntity, UnknownStatusPolicy::Deny).is_ok());
+        match has_list || self.revocation_lists.is_empty() {
+            true => Ok(()),
+            false => Err(Error::UnknownRevocationStatus),
+        }
+    }
+
+    fn iter_lists(&self, issuer: &[u8]) -> impl Iterator<Item = &CertRevocationList<'static>> {
+        (self.revocation_lists.iter()).filter(move |list| list.issuer() == issuer)
+    }
+}
+
+fn is_signed_by_another_key(cause: &Error) -> bool {
+    matches!(
+        cause,
+        Error::InvalidCrlSignatureForPublicKey
+            | Error::UnsupportedCrlSignatureAlgorithmForPublicKeyContext(_)
+    )
+}

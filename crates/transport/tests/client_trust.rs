@@ -1,0 +1,107 @@
+//! Revocation lists of the CAs of HTTP clients.
+
+use nilhaven_transport::ClientTrust;
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType,
+    IsCa, KeyIdMethod, KeyPair, RevokedCertParams, date_time_ymd,
+};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
+use webpki::Error::{CertRevoked, UnknownRevocationStatus};
+
+type Authority = CertifiedIssuer<'static, KeyPair>;
+
+fn create_parameters(name: &str, serial_number: u64) -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    parameters.serial_number = Some(serial_number.into());
+    parameters
+}
+
+fn create_authority(name: &str, serial_number: u64, issuer: Option<&Authority>) -> Authority {
+    let mut parameters = create_parameters(name, serial_number);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let key = KeyPair::generate().unwrap();
+    match issuer {
+        Some(issuer) => CertifiedIssuer::signed_by(parameters, key, issuer).unwrap(),
+        None => CertifiedIssuer::self_signed(parameters, key).unwrap(),
+    }
+}
+
+fn issue_leaf(issuer: &Authority, serial_number: u64) -> CertificateDer<'static> {
+    let parameters = create_parameters("client", serial_number);
+    let key = KeyPair::generate().unwrap();
+    parameters.signed_by(&key, issuer).unwrap().into()
+}
+
+fn create_list(issuer: &Authority, revoked: &[u64]) -> CertificateRevocationListDer<'static> {
+    let revoke = |&serial_number: &u64| RevokedCertParams {
+        serial_number: serial_number.into(),
+        revocation_time: date_time_ymd(2020, 1, 1),
+        reason_code: None,
+        invalidity_date: None,
+    };
+    let parameters = CertificateRevocationListParams {
+        this_update: date_time_ymd(2020, 1, 1),
+        next_update: date_time_ymd(2020, 1, 2),
+        crl_number: (revoked.len() as u64 + 1).into(),
+        issuing_distribution_point: None,
+        revoked_certs: revoked.iter().map(revoke).collect(),
+        key_identifier_method: KeyIdMethod::Sha256,
+    };
+    parameters.signed_by(issuer).unwrap().into()
+}
+
+fn find_fault(trust: &ClientTrust, chain: &[CertificateDer<'_>]) -> Option<webpki::Error> {
+    (trust.find_path(&chain[0], &chain[1..], UnixTime::now())).err()
+}
+
+#[test]
+fn any_list_of_the_issuer_revokes_whatever_its_position() {
+    let ca = create_authority("ca", 1, None);
+    let mut lists = [create_list(&ca, &[]), create_list(&ca, &[7])];
+    for _ in 0..2 {
+        let trust = ClientTrust::new(&[ca.der().clone()], &lists).unwrap();
+        assert_eq!(find_fault(&trust, &[issue_leaf(&ca, 7)]), Some(CertRevoked));
+        assert_eq!(find_fault(&trust, &[issue_leaf(&ca, 8)]), None);
+        lists.reverse();
+    }
+}
+
+#[test]
+fn each_key_of_one_name_has_its_own_lists() {
+    let [old, new] = [1, 2].map(|serial_number| create_authority("ca", serial_number, None));
+    let anchors = [old.der().clone(), new.der().clone()];
+    let lists = [create_list(&old, &[7]), create_list(&new, &[8])];
+    let trust = ClientTrust::new(&anchors, &lists).unwrap();
+    for (issuer, serial_number, expected) in [
+        (&old, 7, Some(CertRevoked)),
+        (&old, 8, None),
+        (&new, 7, None),
+        (&new, 8, Some(CertRevoked)),
+    ] {
+        let leaf = issue_leaf(issuer, serial_number);
+        assert_eq!(find_fault(&trust, &[leaf]), expected, "{serial_number}");
+    }
+    let trust = ClientTrust::new(&anchors, &lists[..1]).unwrap();
+    assert!(find_fault(&trust, &[issue_leaf(&new, 9)]).is_some());
+}
+
+#[test]
+fn root_revokes_an_issuing_ca_and_needs_no_list() {
+    let root = create_authority("root", 1, None);
+    let issuer = create_authority("issuer", 2, Some(&root));
+    let chain = [issue_leaf(&issuer, 3), issuer.der().clone()];
+    let issuer_list = || create_list(&issuer, &[2]);
+    for (lists, expected) in [
+        (vec![issuer_list()], None),
+        (vec![issuer_list(), create_list(&root, &[3])], None),
+        (
+            vec![issuer_list(), create_list(&root, &[2])],
+            Some(CertRevoked),
+        ),
+        (vec![create_list(&root, &[])], Some(UnknownRevocationStatus)),
+    ] {
+        let trust = ClientTrust::new(&[root.der().clone()], &lists).unwrap();
+        assert_eq!(find_fault(&trust, &chain), expected);
+    }
+}
