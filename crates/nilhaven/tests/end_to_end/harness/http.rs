@@ -1,5 +1,7 @@
 //! An HTTP client that is independent of the product's own, and can send invalid requests.
 
+use std::io::ErrorKind;
+
 use nilhaven_cluster::ClusterFile;
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -70,7 +72,8 @@ impl Api {
         }
     }
 
-    /// Sends one request with the bearer token `token`.
+    /// Sends one request with the bearer token `token`, once the node listens. A node that has just
+    /// started can count in verdicts before it does.
     #[track_caller]
     pub fn send_with_token(
         &self,
@@ -80,7 +83,14 @@ impl Api {
         path: &str,
         body: &str,
     ) -> Response {
-        let result = self.try_send_with_token(node, token, method, path, body);
+        let result = wait_until(&format!("{node} to listen"), || {
+            match self.try_send_with_token(node, token, method, path, body) {
+                Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => {
+                    Err(error)
+                }
+                result => Ok(result),
+            }
+        });
         result.unwrap_or_else(|error| panic!("{method} {path} at {node}: {error}"))
     }
 
