@@ -33,8 +33,8 @@ struct DelayBackend {
 }
 
 impl NodeBackend for DelayBackend {
-    fn is_ready(&self) -> bool {
-        true
+    fn list_not_ready_reasons(&self) -> Vec<String> {
+        Vec::new()
     }
 
     async fn get_status(&self) -> NodeStatus {

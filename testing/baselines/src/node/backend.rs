@@ -8,13 +8,13 @@ use nilhaven_http::{MemberBackend, NodeBackend, QueryError, QueryOutcome, ValidQ
 use super::gateway::Gateway;
 
 impl NodeBackend for Gateway {
-    fn is_ready(&self) -> bool {
-        self.is_fully_connected()
+    fn list_not_ready_reasons(&self) -> Vec<String> {
+        Vec::from_iter((!self.is_fully_connected()).then(|| "a link is down".to_owned()))
     }
 
     async fn get_status(&self) -> NodeStatus {
         NodeStatus {
-            ready: self.is_ready(),
+            ready: self.is_fully_connected(),
             external_bytes_sent: self.get_external_byte_count(),
             ..NodeStatus::default()
         }
