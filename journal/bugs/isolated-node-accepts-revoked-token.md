@@ -16,3 +16,12 @@ A time limit would end attestation when it is needed, after a long loss of the m
 `known_issue_node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis` shows it.
 
 **Test.** `a_node_that_is_cut_off_stops_accepting_tokens_once_it_lacks_the_witness`. The earlier script took any status 200 for an acceptance, but such a node gives every token a provisional refusal with that status.
+
+## A node that reaches nobody
+
+The fence left one case, which the independent tester of the queries' leads, a model, confirmed: one of five nodes missed a revocation, reached neither a sibling nor an aggregator, and accepted the token for
+status, manifests and attestation. The earlier argument, that such a node has the same inputs with and without a revocation, shows only that it cannot know. It can refuse.
+
+In a group that can revoke without it, a node now accepts a token only within 3 s of a read of the fence, or of an exchange with enough siblings to include one that has each revocation.
+**Cost:** the operator of such a node needs `/readyz`, the log or `http.recovery_token` for its diagnosis. A group of up to three is unchanged, since only an old disk or a replacement can hide a revocation from its nodes,
+and the refusal would take the status from every node that starts with wrong addresses or certificates. **Test:** `node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis`.

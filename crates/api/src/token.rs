@@ -236,8 +236,7 @@ pub struct TokenBackup {
     pub owner: String,
     /// The member's tokens, revoked ones included.
     pub tokens: Vec<HashedToken>,
-    /// The number of losses that the member had accepted. If `tokens` has `config`, a restore repeats
-    /// any revocation of it since then.
+    /// The number of losses that the member had accepted. A restore ignores it.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub history: u64,
 }

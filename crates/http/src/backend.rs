@@ -112,6 +112,12 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         Err(QueryError::BackgroundDisabled)
     }
 
+    /// Returns whether the node would know of a revocation by machines that have replaced its whole group.
+    /// It runs for every query.
+    fn knows_revocations(&self) -> bool {
+        true
+    }
+
     /// Returns the provisional refusal for a query whose token [`NodeBackend::find_caller`] could not
     /// check. The node's own table may be too old to have a valid token.
     fn refuse_unconfirmed_query(&self) -> Option<QueryOutcome> {

@@ -144,6 +144,11 @@ pub enum Unavailability {
         "the token may have expired, because this node's time is in doubt; use a token without `expires_at`, and see `nilhaven status`"
     )]
     UncertainTokenExpiry,
+    /// The node cannot learn whether a token is revoked. It is never sent to a peer.
+    #[error(
+        "the token may have been revoked, because this node reaches neither enough of its siblings nor a majority of the aggregators; see /readyz, or use http.recovery_token"
+    )]
+    UnknownRevocations,
 }
 
 /// The node holds no freshness lease, so its index may lack acknowledged reports.

@@ -31,7 +31,7 @@ const QUERY_CHECK_TIMEOUT: Duration = Duration::from_millis(150);
 /// What a route requires of a token.
 #[derive(Clone, Copy)]
 pub(super) enum Access {
-    /// Any token, by the node's own disk: operators must be able to diagnose an isolated node.
+    /// Any token, without a leader: operators must be able to diagnose a group that has none.
     Status,
     /// Like `Status`, with the scope admin. A manifest has its own signatures, faults can be
     /// injected only in a local cluster, and a disk is attested only while the store is down.
@@ -277,10 +277,20 @@ impl<B: MemberBackend> Authorizer<B> {
         credentials: &Credentials,
         received_at: Instant,
     ) -> Result<Option<QueryOutcome>, Rejection> {
+        // This is read first, so that the token check includes the revocations that it stands for.
+        let knows_revocations = self.backend.knows_revocations();
         let check = self.check_access(credentials, Access::WithoutStore(Scope::Query));
         let result = timeout_at((received_at + QUERY_CHECK_TIMEOUT).into(), check).await;
         let detail = "the store's leader has not confirmed the API token in time";
-        match result.unwrap_or_else(|_| Err(Rejection::new(NotReady, detail))) {
+        let result = match result {
+            Ok(Ok(_)) if !knows_revocations => Err(Rejection::new(
+                NotReady,
+                "the node reaches no majority of the aggregators, which keep the revocations of API tokens",
+            )),
+            Ok(result) => result,
+            Err(_) => Err(Rejection::new(NotReady, detail)),
+        };
+        match result {
             Ok(_) => Ok(None),
             Err(rejection) if rejection.get_code() == NotReady => {
                 let refusal = self.backend.refuse_unconfirmed_query();

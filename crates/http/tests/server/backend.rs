@@ -24,6 +24,7 @@ pub struct MockBackend {
     pub member_secret: [u8; 32],
     pub status: Mutex<NodeStatus>,
     pub status_count: AtomicUsize,
+    pub lacks_revocations: AtomicBool,
     pub is_token_revoked: AtomicBool,
     pub lacks_committee_time: AtomicBool,
     pub token_check_count: AtomicUsize,
@@ -132,6 +133,10 @@ impl MemberBackend for MockBackend {
 
     fn has_committee_time(&self) -> bool {
         !(self.lacks_committee_time).load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    fn knows_revocations(&self) -> bool {
+        !self.lacks_revocations.load(Ordering::Relaxed)
     }
 
     fn refuse_unconfirmed_query(&self) -> Option<QueryOutcome> {

@@ -291,6 +291,19 @@ async fn query_readiness_does_not_require_the_store() {
 }
 
 #[tokio::test]
+async fn query_is_refused_while_the_node_may_lack_a_revocation() {
+    let node = TestNode::start_member().await;
+    let query = r#"{"identifiers": [{"type": "device", "value": "d-1"}]}"#;
+    for (lacks_revocations, expected) in [(true, "not_enough_members"), (false, "verdict")] {
+        (node.backend.lacks_revocations)
+            .store(lacks_revocations, std::sync::atomic::Ordering::Relaxed);
+        let response = node.send_request("POST /v1/verdicts", query).await;
+        assert_eq!(response.parse_json()["status"], expected);
+    }
+    assert_eq!(node.backend.queries.lock().len(), 1);
+}
+
+#[tokio::test]
 async fn token_export_rejects_an_unknown_parameter() {
     let node = TestNode::start_member().await;
     let response = node.send_request("GET /v1/token-backup?name=a", "").await;

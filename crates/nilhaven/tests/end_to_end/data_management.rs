@@ -6,8 +6,8 @@ use serde_json::{Value, json};
 
 use crate::disk_scan::{Traces, find_card_traces};
 use crate::harness::{
-    TIMEOUT, TestCluster, TestDirectory, build_command, build_query, build_report, list_files,
-    run_failing, wait_until,
+    RECOVERY_TOKEN, TIMEOUT, TestCluster, TestDirectory, build_command, build_query, build_report,
+    list_files, run_failing, wait_until,
 };
 
 const NODES: [&str; 3] = ["m00-0", "m00-1", "m00-2"];
@@ -238,18 +238,11 @@ fn tokens_have_scopes_and_stay_revoked_on_a_rebuilt_node() {
             && !is_on_disk(&cluster, "m00-1", &operator[3..19])
     );
 
-    const RECOVERY: &str = "recovery-token-0123456789";
-    let config_path = &cluster.file.find_node("m00-2").unwrap().config;
-    let text = std::fs::read_to_string(config_path).unwrap();
-    std::fs::write(
-        config_path,
-        text.replace("[http]", &format!("[http]\nrecovery_token = {RECOVERY:?}")),
-    )
-    .unwrap();
+    cluster.set_recovery_token("m00-2");
     cluster.processes.kill_node("m00-2").unwrap();
     cluster.processes.erase_data("m00-2").unwrap();
     cluster.restart_nodes(&["m00-2"]);
-    let statuses = [config, &payments, &operator, RECOVERY]
+    let statuses = [config, &payments, &operator, RECOVERY_TOKEN]
         .map(|token| get_status("m00-2", token, "POST", "/v1/verdicts", &query));
     assert_eq!(statuses, [401, 401, 200, 200]);
 }
@@ -322,9 +315,12 @@ fn tokens_and_revocations_survive_empty_data_directories_and_a_restore() {
 
     // On new machines, the backup is the only copy.
     run(&operator, &format!("backup {}", backup.display()));
+    for node in NODES {
+        cluster.set_recovery_token(node);
+    }
     restart_with_empty_data(true);
     assert_statuses(&[&operator], 401);
-    let output = run(config, &restore);
+    let output = run(RECOVERY_TOKEN, &restore);
     assert!(
         output.ends_with("active API tokens: operator, payments"),
         "{output}"

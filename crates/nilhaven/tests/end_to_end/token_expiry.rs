@@ -4,7 +4,9 @@ use jiff::{SignedDuration, Timestamp};
 use nilhaven_client::{Client, ClientConfig};
 use serde_json::json;
 
-use crate::harness::{TestCluster, TestDirectory, build_command, build_query, wait_until};
+use crate::harness::{
+    RECOVERY_TOKEN, TestCluster, TestDirectory, build_command, build_query, wait_until,
+};
 use crate::member_clocks::{restart_with_clock_error, start_with_clock_error};
 
 const NODE: &str = "m00-0";
@@ -123,7 +125,7 @@ fn restore_keeps_expiry_times_and_does_not_revive_config_as_the_last_admin() {
     run(&second, "token revoke first");
 
     let token_file = lose_node_files(&cluster);
-    let output = run(config, &format!("restore {backup}"));
+    let output = run(RECOVERY_TOKEN, &format!("restore {backup}"));
     assert!(
         output.contains("scope admin: none; set http.recovery_token"),
         "{output}"
@@ -135,25 +137,25 @@ fn restore_keeps_expiry_times_and_does_not_revive_config_as_the_last_admin() {
     }
 }
 
-/// Restarts the node without its data and its token file, and returns the path of that.
+/// Restarts the node with [`RECOVERY_TOKEN`] and without its data and its token file, and returns the path of that.
 fn lose_node_files(cluster: &TestCluster) -> std::path::PathBuf {
     cluster.processes.kill_node(NODE).unwrap();
     let node = cluster.file.find_node(NODE).unwrap();
     std::fs::remove_dir_all(&node.data_dir).unwrap();
     let token_file = node.config.with_file_name("manifests/api-tokens.json");
     std::fs::remove_file(&token_file).unwrap();
+    cluster.set_recovery_token(NODE);
     cluster.processes.start_node(NODE).unwrap();
     wait_until("a store that is behind", || {
-        let status = cluster.try_send(NODE, "GET", "/v1/status", "");
-        let history = status.map(|mut status| status.json["store"]["history"].take());
-        let is_behind = history.as_ref().is_ok_and(|history| history == "behind");
-        is_behind.then_some(()).ok_or(history)
+        let status = cluster.send_with_token(NODE, RECOVERY_TOKEN, "GET", "/v1/status", "");
+        let is_behind = status.json["store"]["history"] == "behind";
+        is_behind.then_some(()).ok_or(status)
     });
     token_file
 }
 
 #[test]
-fn restore_repeats_a_revocation_of_config_that_followed_the_backup() {
+fn config_stays_revoked_without_any_disk_and_after_the_restore_of_an_earlier_backup() {
     for is_token_in_backup in [true, false] {
         let cluster = start_cluster();
         let config = cluster.file.get_api_token(NODE).unwrap();
@@ -167,10 +169,11 @@ fn restore_repeats_a_revocation_of_config_that_followed_the_backup() {
         let admin = admin.unwrap_or_else(create_admin);
         run(&admin, "token revoke config");
         lose_node_files(&cluster);
-        let output = run(config, &format!("restore {backup}"));
+        assert_eq!(get_status_code(&cluster, config), 401);
+        let output = run(RECOVERY_TOKEN, &format!("restore {backup}"));
         assert_eq!(
-            output.contains("set http.recovery_token"),
-            !is_token_in_backup,
+            output.contains("scope admin: operator\n"),
+            is_token_in_backup,
             "{output}"
         );
         assert_eq!(get_status_code(&cluster, config), 401);

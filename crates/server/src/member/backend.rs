@@ -160,7 +160,9 @@ impl NodeBackend for Node {
 
     fn can_serve_queries(&self) -> bool {
         let (state, now) = (self.driver.lock_node(), read_clocks());
-        (state.reaches_any_committee(now) || state.has_working_sibling(now.monotonic))
+        let has_fence_lease = self.store.check_fence() != Err(FenceError::NoLease);
+        (state.reaches_any_committee(now) && has_fence_lease
+            || state.has_working_sibling(now.monotonic))
             && !state.is_draining()
             && self.store.has_confirmed_api_tokens()
     }
@@ -195,7 +197,7 @@ impl NodeBackend for Node {
     ) -> Result<Option<Caller>, Unavailable> {
         let caller = self.store.find_caller(credential, freshness).await;
         caller.map_err(|cause| match cause {
-            Unavailability::UncertainTokenExpiry => Unavailable(cause.to_string()),
+            Unavailability::UncertainTokenExpiry | Unavailability::UnknownRevocations => Unavailable(cause.to_string()),
             _ => Unavailable(format!(
                 "the report store is unavailable, so the member's other nodes cannot confirm the bearer token: {cause}"
             ))
@@ -272,6 +274,12 @@ impl MemberBackend for Node {
         let has_passed =
             (self.admission_filter).pass_background_query(identifier_count, read_monotonic());
         Ok((!has_passed).then(|| self.create_refusal(RefusalCause::Overloaded)))
+    }
+
+    fn knows_revocations(&self) -> bool {
+        // A node without aggregators can only forward, and is not replaced if its siblings serve.
+        self.store.check_fence() != Err(FenceError::NoLease)
+            || (self.driver.lock_node()).has_working_sibling(read_monotonic())
     }
 
     fn refuse_unconfirmed_query(&self) -> Option<QueryOutcome> {

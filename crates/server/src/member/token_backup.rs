@@ -103,17 +103,12 @@ impl TokenBackups {
     /// Adds the tokens and revocations of `backup`, unless it has another owner.
     pub async fn restore_backup(
         self: &Arc<Self>,
-        mut backup: TokenBackup,
+        backup: TokenBackup,
     ) -> Result<Result<TokenRestoreReceipt, FieldError>, StoreError> {
         let mut receipt = TokenRestoreReceipt {
             same_owner: backup.owner == self.owner,
             ..TokenRestoreReceipt::default()
         };
-        if self.store.was_config_revoked_since(backup.history).await? {
-            for token in &mut backup.tokens {
-                token.revoked |= token.name == CONFIG_TOKEN_NAME;
-            }
-        }
         let table = match TokenTable::from_hashed_tokens(&backup.tokens) {
             Ok(table) if receipt.same_owner => self.store.restore_api_tokens(table).await?,
             Ok(_) => return Ok(Ok(receipt)),

@@ -47,6 +47,8 @@ pub(crate) struct TokenCache {
     can_miss_revocation: bool,
     /// A further limit for such a node, while it has no lease of the fence.
     recently_confirmed_until_ms: AtomicU64,
+    /// The same limit for [`TokenFreshness::Local`], for which unconfirmed siblings count too.
+    recently_exchanged_until_ms: AtomicU64,
     /// The source of the fence's revocations. Its lock serializes the updates of `known`.
     facts: Mutex<Facts>,
     /// Notified when the table or `facts` has changed.
@@ -78,7 +80,8 @@ impl TokenCache {
         fence: &Fence,
     ) -> (Option<TokenRecord>, Option<TokenFreshness>) {
         // These are read first, so that `known` includes the tables that were merged before they were set.
-        let has_asked_peers = self.has_asked_peers.load(Ordering::Acquire);
+        let has_asked_peers =
+            self.has_asked_peers.load(Ordering::Acquire) && !self.is_isolated(fence);
         let max_freshness = match self.is_confirmed(fence) {
             true => TokenFreshness::Confirmed,
             false => TokenFreshness::Local,
@@ -99,6 +102,13 @@ impl TokenCache {
             && (!self.can_miss_revocation
                 || now_ms < self.recently_confirmed_until_ms.load(Ordering::Acquire)
                 || fence.has_lease())
+    }
+
+    /// Returns whether a revocation may have been acknowledged that no reachable node would show.
+    pub(super) fn is_isolated(&self, fence: &Fence) -> bool {
+        self.can_miss_revocation
+            && get_boot_time_ms() >= self.recently_exchanged_until_ms.load(Ordering::Acquire)
+            && !fence.has_lease()
     }
 
     /// Applies the revocations in `facts` to the known tokens, and to those that are added later.
@@ -122,6 +132,13 @@ impl TokenCache {
     pub(crate) fn record_confirmation_time(&self, requested_at_ms: u64) {
         let until_ms = requested_at_ms + LEASE_DURATION.as_millis() as u64;
         (self.recently_confirmed_until_ms).fetch_max(until_ms, Ordering::AcqRel);
+        self.record_exchange_time(requested_at_ms);
+    }
+
+    /// Records that the tables of so many nodes are merged that one has each earlier revocation.
+    pub(super) fn record_exchange_time(&self, requested_at_ms: u64) {
+        let until_ms = requested_at_ms + LEASE_DURATION.as_millis() as u64;
+        (self.recently_exchanged_until_ms).fetch_max(until_ms, Ordering::AcqRel);
     }
 
     pub(super) fn was_ever_confirmed(&self) -> bool {

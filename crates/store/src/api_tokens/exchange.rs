@@ -80,6 +80,9 @@ pub(crate) async fn exchange_tokens(node: &Node) {
                     cache.merge_table(&TokenTable::default(), confirmed);
                     cache.record_confirmation_time(requested_at_ms);
                 }
+                if responses.len() + 1 >= quorum_size {
+                    cache.record_exchange_time(requested_at_ms);
+                }
                 if responses.len() + 1 == node.group.len()
                     || started_at.elapsed() > MISSING_PEER_TIMEOUT
                 {
@@ -193,9 +196,9 @@ async fn count_revoking_nodes(node: &Node, name: TokenName) -> usize {
 /// Returns whether the fence has stored the revocation of `name`.
 fn store_revocation_tags(node: &Node, name: TokenName) -> bool {
     let (fence, table) = (&node.history.fence, node.api_tokens.get_table());
-    let tags: Option<Vec<_>> = (table.list_revoked())
+    let tags: Vec<_> = (table.list_revoked())
         .filter(|&(_, other)| other == name)
         .map(|(hash, _)| fence.facts.borrow().compute_revocation_tag(hash))
         .collect();
-    tags.is_some_and(|tags| fence.store_tags(&tags))
+    fence.store_tags(&tags)
 }

@@ -49,21 +49,15 @@ impl Store {
         if is_final_rejection {
             return Ok(None);
         }
-        // The tag of `config` is applied only after a history check, and a check needs a leader.
-        if matches!(credential, Credential::Config)
-            && required == TokenFreshness::Confirmed
-            && !node.history.is_current()
-            && !node.has_lease()
-            && (node.history.fence.facts.borrow()).is_config_revoked_in_newest_history()
-        {
-            return Err(Unavailability::UnverifiedHistory);
-        }
         let refresh_timeout = match required {
             TokenFreshness::Current if !node.has_lease() => Some(node.get_request_timeout()),
             _ if record.is_some() && freshness >= Some(required.min(TokenFreshness::Confirmed)) => {
                 None
             }
             _ if node.has_lease() => Some(UNKNOWN_TOKEN_TIMEOUT),
+            _ if node.api_tokens.is_isolated(&node.history.fence) => {
+                return Err(Unavailability::UnknownRevocations);
+            }
             _ => return Err(Unavailability::Recovering),
         };
         if let Some(timeout) = refresh_timeout {
@@ -130,9 +124,8 @@ impl Store {
         name: TokenName,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
         let history = self.check_history_for_read().await;
-        let result = self
-            .change_api_token(name, TokenChange::Revoke(name))
-            .await?;
+        let change = TokenChange::RevokeAfter(name, self.get_time_range().earliest_ms);
+        let result = self.change_api_token(name, change).await?;
         // The real volumes would replace the nodes' files too, and may have a token that these lack.
         match (result, history) {
             (Ok(_), Err(_)) => Err(StoreError::ProvisionalRevocation),
@@ -158,17 +151,6 @@ impl Store {
             Ok(()) | Err(HistoryError::Behind) => self.reconcile_api_tokens(restored).await,
             Err(error) => Err(error.into()),
         }
-    }
-
-    /// Returns whether the fence has a revocation of `config` in the history `first_history` or a later one.
-    /// The caller's runtime needs a timer.
-    pub async fn was_config_revoked_since(&self, first_history: u64) -> Result<bool, StoreError> {
-        let node = &self.inner.node;
-        let fence = &node.history.fence;
-        tokio::time::timeout(node.get_request_timeout(), fence.wait_for_first_read())
-            .await
-            .map_err(|_| HistoryError::NoWitness)?;
-        Ok(fence.facts.borrow().is_config_revoked_since(first_history))
     }
 
     async fn reconcile_api_tokens(&self, restored: TokenTable) -> Result<TokenTable, StoreError> {
@@ -197,19 +179,14 @@ impl Store {
         name: TokenName,
         change: TokenChange,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
-        let is_revoked = matches!(change, TokenChange::Revoke(_));
+        let is_revoked = matches!(change, TokenChange::RevokeAfter(..));
         // A revocation must take effect without any other organization.
         let requirement = match is_revoked {
             true => HistoryRequirement::Any,
             false => HistoryRequirement::Current,
         };
-        let now = self.get_time_range();
         let task = |node: Arc<Node>| async move {
             let table = reconcile_tokens(&node, &TokenTable::default()).await?;
-            // The state machine checks this too, but counts expired tokens.
-            if is_revoked && table.is_last_admin(name, now) {
-                return Ok(Some(Err(TokenError::LastAdmin)));
-            }
             let expires_at_ms = match change {
                 TokenChange::CreateExpiring(.., expires_at_ms) => Some(expires_at_ms),
                 _ => table

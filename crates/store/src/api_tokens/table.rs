@@ -76,11 +76,14 @@ impl From<TokenRecord> for TokenInfo {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum TokenChange {
     Create(Caller, SecretHash),
+    /// Only in the logs of releases up to 0.6.0. It counts expired `admin` tokens as valid.
     Revoke(TokenName),
     /// The last field is the Unix time of the expiry, in milliseconds.
     CreateExpiring(Caller, SecretHash, i64),
     /// Repeats a revocation that another copy of the table has, even of the last `admin` token.
     InheritRevocation(TokenName),
+    /// Fails for the only `admin` token that has not expired by this Unix time in milliseconds.
+    RevokeAfter(TokenName, i64),
 }
 
 /// A member's API tokens, revoked ones included.
@@ -167,7 +170,7 @@ impl TokenTable {
     }
 
     /// Returns whether `name` is the only `admin` token that is valid at `now`.
-    pub(super) fn is_last_admin(&self, name: TokenName, now: TimeRange) -> bool {
+    fn is_last_admin(&self, name: TokenName, now: TimeRange) -> bool {
         let admins =
             (self.list_valid(now)).filter(|(_, holder)| holder.scopes.permits(Scope::Admin));
         admins.map(|(_, holder)| holder.name).eq([name])
@@ -207,10 +210,15 @@ impl TokenTable {
             TokenChange::CreateExpiring(holder, hash, expires_at_ms) => {
                 self.create_token(TokenRecord::new(holder, Some(expires_at_ms)), hash)
             }
-            TokenChange::Revoke(name) if self.is_last_admin(name, TimeRange::UNKNOWN) => {
+            TokenChange::Revoke(name) => {
+                self.apply_change(TokenChange::RevokeAfter(name, i64::MIN))
+            }
+            TokenChange::RevokeAfter(name, time_ms)
+                if self.is_last_admin(name, TimeRange::between(time_ms, i64::MAX)) =>
+            {
                 Err(TokenError::LastAdmin)
             }
-            TokenChange::Revoke(name) | TokenChange::InheritRevocation(name) => {
+            TokenChange::RevokeAfter(name, _) | TokenChange::InheritRevocation(name) => {
                 self.revoke_token(name)
             }
         }
@@ -321,6 +329,18 @@ mod tests {
 
     fn revoke_token(name: &str) -> TokenChange {
         TokenChange::Revoke(name.parse().unwrap())
+    }
+
+    #[test]
+    fn expired_admin_token_does_not_permit_the_revocation_of_the_last_valid_one() {
+        let mut table = TokenTable::default();
+        let holder = Caller::new("expired", &[Scope::Admin]).unwrap();
+        (table.apply_change(TokenChange::CreateExpiring(holder, [1; 32], 10))).unwrap();
+        (table.apply_change(create_token("operator", Scope::Admin, "1"))).unwrap();
+        let errors = ["config", "operator"].map(|name| {
+            (table.apply_change(TokenChange::RevokeAfter(name.parse().unwrap(), 10))).err()
+        });
+        assert_eq!(errors, [None, Some(TokenError::LastAdmin)]);
     }
 
     #[test]

@@ -128,7 +128,7 @@ pub(crate) async fn write_known_tags(node: &Node) {
         let (facts, table) = (fence.facts.borrow().clone(), node.api_tokens.get_table());
         let mut tags = facts.list_history_tags();
         let revoked = table.list_revoked();
-        tags.extend(revoked.filter_map(|(hash, _)| facts.compute_revocation_tag(hash)));
+        tags.extend(revoked.map(|(hash, _)| facts.compute_revocation_tag(hash)));
         fence.store_tags(&tags);
     }
 }

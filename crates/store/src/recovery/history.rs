@@ -424,7 +424,7 @@ async fn wait_for_unknown_witness(node: &Node, replica: &Replica, mut verified: 
                 Ok(true) => verified = witness,
                 _ => return,
             }
-            record_passed_check(node, identity, number);
+            record_passed_check(node, number);
         }
     }
 }
@@ -487,11 +487,8 @@ async fn unverify_ended_history(node: &Node, replica: &Replica) -> io::Error {
     }
 }
 
-fn record_passed_check(node: &Node, identity: HistoryIdentity, witness_history: u64) {
-    let check = PassedCheck {
-        store_history: identity.number,
-        witness_history,
-    };
+fn record_passed_check(node: &Node, witness_history: u64) {
+    let check = PassedCheck { witness_history };
     update_facts(node, |facts| facts.record_check(check));
 }
 
@@ -516,9 +513,9 @@ async fn check_history(node: &Node, replica: &Replica) -> io::Result<Witness> {
         };
         history.run.lock().witness = Some(witness);
     }
-    let identity = wait_until_satisfied(node, replica, witness).await?;
+    wait_until_satisfied(node, replica, witness).await?;
     let witness_history = get_history_number(witness.epoch).max(newest_history);
-    record_passed_check(node, identity, witness_history);
+    record_passed_check(node, witness_history);
     history.was_behind.store(false, Ordering::Relaxed);
     history.set_result(Ok(()));
     Ok(witness)

@@ -386,6 +386,28 @@ async fn a_node_that_is_cut_off_before_its_history_check_refuses_the_revoked_con
     }
     revoke_token(&group, "config").await;
     isolated.set_fence_tags(fence.list_tags());
-    assert_eq!(check(Credential::Config), None);
+    assert_eq!(check(Credential::Config), Some(false));
     assert_eq!(check(to_credential(&secret)), Some(true));
+}
+
+#[tokio::test]
+async fn node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis() {
+    let group = Group::start(5).await;
+    let secret = create_token(&group, "operator").await;
+    let isolated_node = if group.find_leader().await == 4 { 3 } else { 4 };
+    let isolated = group.get_store(isolated_node);
+    isolated.enable_fence([0; 32]);
+    group.set_partition(isolated_node, true, true);
+    publish_witnesses_at_gate(&group);
+    revoke_token(&group, "operator").await;
+
+    let check = |freshness| check_token(isolated, to_credential(&secret), freshness);
+    wait_until("the node refuses queries", || check(Confirmed).is_none()).await;
+    assert_eq!(check(Local), None, "the revoked token is accepted");
+    group.set_partition(isolated_node, false, false);
+    wait_until("the refusal ends", || {
+        check_token(isolated, Credential::Config, Local) == Some(true)
+    })
+    .await;
+    assert_eq!(check(Local), Some(false));
 }

@@ -23,6 +23,8 @@ pub use slots::ClusterSlot;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// An acknowledged write is in every verdict that starts this much later and counts its member.
 pub const VISIBILITY_DELAY: Duration = Duration::from_secs(5);
+/// See [`TestCluster::set_recovery_token`].
+pub const RECOVERY_TOKEN: &str = "recovery-token-0123456789";
 
 /// Calls `attempt` until it returns `Ok`. On timeout it panics with the last error.
 #[track_caller]
@@ -158,6 +160,14 @@ impl TestCluster {
     /// Starts all nodes of a killed member, and waits until they are ready.
     pub fn restart_member(&self, member: &str) {
         self.restart_nodes(&list_member_nodes(&self.file, member));
+    }
+
+    /// Sets `http.recovery_token` to [`RECOVERY_TOKEN`] for the node's next start.
+    pub fn set_recovery_token(&self, name: &str) {
+        let path = &self.file.find_node(name).unwrap().config;
+        let text = std::fs::read_to_string(path).unwrap();
+        let section = format!("[http]\nrecovery_token = {RECOVERY_TOKEN:?}");
+        std::fs::write(path, text.replace("[http]", &section)).unwrap();
     }
 
     /// Starts killed nodes, and waits until they are ready.
