@@ -15,7 +15,7 @@ CONVERSIONS = {
     "query_id": UUID,
     **dict.fromkeys(["created_at", "confirmed_at", "expires_at"], datetime.fromisoformat),
 }
-FLAGS_OMITTED_IF_FALSE = ("tampered", "may_include_expired")
+FLAGS_OMITTED_IF_FALSE = ("tampered", "may_include_expired", "suspended_identifiers")
 
 
 def convert_fields(fields):

@@ -58,7 +58,7 @@ DOCUMENTED_RESPONSES = {
     "decide": WRITE_ERRORS | {(200, "decided")},
     "retract": WRITE_ERRORS | {(200, "retracted"), (200, "decided"), (404, "report_not_found")},
     "read": UNAVAILABLE
-    | {(200, "live"), (200, "expired")}
+    | {(200, "live"), (200, "expired"), (200, "suspended")}
     | {(404, "report_not_found"), (404, "report_retracted"), (503, "not_ready")},
 }
 

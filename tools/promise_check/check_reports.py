@@ -67,7 +67,7 @@ def find_broken_rule(report: Report, exchange: Exchange) -> str | None:
     elif exchange.operation == "retract":
         if outcome == "report_not_found" and report.saved_s:
             return "report_lost"
-    elif outcome in ("live", "expired", "report_retracted", "report_not_found"):
+    elif outcome in ("live", "expired", "suspended", "report_retracted", "report_not_found"):
         found = parse_content(exchange.parse_body()) if exchange.status == 200 else None
         is_retracted = outcome == "report_retracted"
         if not is_state_allowed(report, found, is_retracted, exchange.sent_s, exchange.received_s):
@@ -96,8 +96,8 @@ def has_repeated_revision(report: Report) -> bool:
         for exchange in report.exchanges
         if exchange.operation != "stage" and exchange.get_outcome() in ("created", "amended")
     ]
-    acknowledged = [content.revision for content in report.saved_s]
-    return any(len(set(revisions)) < len(revisions) for revisions in (applied, acknowledged))
+    acknowledged = [content.order for content in report.saved_s]
+    return len(set(applied)) < len(applied) or len(set(acknowledged)) < len(acknowledged)
 
 
 def check_reports(history: History, reports: list[Report], findings: Findings) -> None:

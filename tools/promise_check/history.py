@@ -47,6 +47,12 @@ class Content(NamedTuple):
     level: int | None = None
     revision: int = 1
 
+    @property
+    def order(self) -> tuple[int, bool]:
+        """Sorts a report's states. A suspension starts in revision 1, and ends in a later one."""
+        is_suspended = not self.identifiers
+        return self.revision, is_suspended == (self.revision == 1)
+
 
 def suspend_content(content: Content) -> Content:
     """A suspended report flags nothing, so the model lists its suspects as victims."""
@@ -54,7 +60,7 @@ def suspend_content(content: Content) -> Content:
 
 
 def parse_content(record: dict[str, Any]) -> Content:
-    """Parses the `record` of a read or an export. Only a suspension expires a report in a run."""
+    """Parses the `record` of a read or an export."""
     items = record["identifiers"]
     content = Content(
         frozenset(item["value"] for item in items if item.get("role") != "victim"),
@@ -62,7 +68,17 @@ def parse_content(record: dict[str, Any]) -> Content:
         record.get("level"),
         record.get("revision", 1),
     )
-    return suspend_content(content) if record.get("state") == "expired" else content
+    suspended = {item["value"] for item in record.get("suspended_identifiers", [])}
+    match record.get("state", "live"):
+        case "live" if not suspended:
+            return content
+        case "suspended" if suspended == content.identifiers:
+            return suspend_content(content)
+        # In a history of release 0.6.0, a suspension is an amendment of the expiry.
+        case "expired" if content.revision == 2 and not suspended:
+            return suspend_content(content)
+    # No write has revision 0, so the checks refuse it.
+    return content._replace(revision=0)
 
 
 @dataclass

@@ -11,7 +11,17 @@ from typing import Any
 
 from .client import Client, Response, read_clock
 from .cluster import Cluster, Node
-from .history import PAYMENT_PREFIX, Content, Exchange, Failure, History, Phase, Setup, Stall
+from .history import (
+    PAYMENT_PREFIX,
+    Content,
+    Exchange,
+    Failure,
+    History,
+    Phase,
+    Setup,
+    Stall,
+    suspend_content,
+)
 
 QUERY_TIMEOUT_S = 2.0
 STALL_TICK_S = 0.002
@@ -136,10 +146,13 @@ class Recorder:
         response = await self.client.send_request(node, "POST", "/v1/reports", document)
         return self._record_write("save", node, report_id, content, response)
 
-    async def amend_report(self, node: Node, report_id: str, content: Content) -> Exchange:
+    async def amend_report(
+        self, node: Node, report_id: str, content: Content, is_suspended: bool = False
+    ) -> Exchange:
         document = encode_report(report_id, content)
         response = await self.client.send_request(node, "PUT", f"/v1/reports/{report_id}", document)
-        return self._record_write("amend", node, report_id, content, response)
+        state = suspend_content(content) if is_suspended else content
+        return self._record_write("amend", node, report_id, state, response)
 
     async def set_level(self, node: Node, report_id: str, content: Content) -> Exchange:
         """Sends the level and revision of `content`, whose identifiers must be the saved ones."""

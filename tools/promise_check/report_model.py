@@ -48,9 +48,9 @@ class Report:
         self.first_saved_s = min(self.saved_s.values(), default=inf)
 
     def get_replaced_s(self, content: Content) -> float:
-        """Returns when a higher revision than that of `content` was first acknowledged."""
+        """Returns when a later state than `content` was first acknowledged."""
         return min(
-            (time_s for other, time_s in self.saved_s.items() if other.revision > content.revision),
+            (time_s for other, time_s in self.saved_s.items() if other.order > content.order),
             default=inf,
         )
 
@@ -58,7 +58,7 @@ class Report:
         self, content: Content, start_s: float, end_s: float, visibility_s: float = VISIBILITY_S
     ) -> bool:
         """Whether a read between `start_s` and `end_s`, `visibility_s` stale, may see `content`."""
-        winners = [other for other in self.saved_s if other.revision == content.revision]
+        winners = [other for other in self.saved_s if other.order == content.order]
         has_lost = content in self.rejected or (winners and content not in winners)
         is_sent = self.sent_s.get(content, inf) <= end_s
         removed_s = min(self.retracted_s, self.get_replaced_s(content))

@@ -239,7 +239,7 @@ class Workload:
         return None
 
     async def _run_dispute_case(self, member: int) -> None:
-        """Suspends a disputed report, and then upholds or retracts it."""
+        """Suspends a disputed report, amends it, and then upholds or retracts it."""
         subject, report_id = self._create_subject(member), self._create_name("r")
         await self._save_report(member, report_id, subject)
         await self._sleep_randomly(2 * VISIBILITY_S)
@@ -247,9 +247,14 @@ class Workload:
             return
         content = create_content(subject)
         decide = partial(self._recorder.decide_dispute, dispute_id=dispute_id, report_id=report_id)
-        outcome = self._random.choice([content._replace(revision=3)] * 2 + [None])
-        for state in (suspend_content(content._replace(revision=2)), outcome):
-            if not await self._retry_write(member, [subject], partial(decide, content=state)):
+        amended = content._replace(revision=2)
+        amend = partial(self._recorder.amend_report, report_id=report_id, content=amended)
+        for write in (
+            partial(decide, content=suspend_content(content)),
+            partial(amend, is_suspended=True),
+            partial(decide, content=self._random.choice([amended, amended, None])),
+        ):
+            if not await self._retry_write(member, [subject], write):
                 self.pending_retractions.append((member, report_id))
                 return
             await self._sleep_randomly(20)

@@ -116,7 +116,7 @@ pub struct DisputePage<T> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Decision {
-    /// The reports expire now, and are kept.
+    /// The reports stop counting for the disputed identifier, and are unchanged.
     Suspend,
     /// The reports count, also if they were suspended.
     Uphold,
@@ -151,9 +151,15 @@ pub struct DecisionRequest {
 pub struct IncomingDispute {
     /// 40 hexadecimal digits, the same at every flagger.
     pub id: String,
-    /// The member's reports that flagged the identifier when the dispute arrived.
+    /// The member's reports on the identifier; after `suspend` or `retract`, those that it has suspended or
+    /// retracted. It has the first [`crate::limits::MAX_DISPUTED_REPORTS`] IDs.
     pub report_ids: Vec<String>,
-    /// The disputed identifier, or `None` once none of those reports has it.
+    /// The number of those reports, without that limit.
+    pub report_count: u64,
+    /// The reports that have named the identifier only after `suspend` or `retract`, which does not
+    /// apply to them. It has the same limit.
+    pub later_report_ids: Vec<String>,
+    /// The disputed identifier, or `None` once no report has it.
     pub identifier: Option<Identifier>,
     /// When the dispute arrived.
     pub received_at: Timestamp,

@@ -45,7 +45,7 @@ pub const MAX_DISPUTES_PER_DAY: u32 = 100;
 pub const DEFAULT_REVIEW_PERIOD_S: u32 = 30 * 86_400;
 /// The longest review period of a dispute.
 pub const MAX_REVIEW_PERIOD_S: u32 = 60 * 86_400;
-/// Most reports that one incoming dispute lists and decides on.
+/// Most report IDs in a list of an incoming dispute, and in one step of its decision.
 pub const MAX_DISPUTED_REPORTS: usize = 1000;
 /// Most disputes in one page, and the default page size.
 pub const MAX_PAGE_DISPUTES: usize = 200;

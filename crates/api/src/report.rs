@@ -423,6 +423,8 @@ pub enum ReportState {
     Retracted,
     /// Its `expires_at` has passed, or it is older than the manifest's `max_report_age_days`.
     Expired,
+    /// It would be live, but disputes suspend every identifier that it flags. No record stores this.
+    Suspended,
 }
 
 /// A saved report. In JSON the fields of `report` are at the top level, beside `state`.
@@ -440,6 +442,9 @@ pub struct ReportRecord {
     /// The scoring service's last level for each of `tokens`, or 0. Empty if it has given none.
     #[serde(default)]
     pub service_levels: Vec<u8>,
+    /// The identifiers for which the report does not count, because a dispute suspends them.
+    #[serde(default)]
+    pub suspended_identifiers: Vec<Identifier>,
 }
 
 /// Unlike a request, a record also states the first revision.
@@ -456,6 +461,8 @@ impl Serialize for ReportRecord {
             tokens: &'a [String],
             #[serde(skip_serializing_if = "<[_]>::is_empty")]
             service_levels: &'a [u8],
+            #[serde(skip_serializing_if = "<[_]>::is_empty")]
+            suspended_identifiers: &'a [Identifier],
         }
         let fields = Fields {
             report: &self.report,
@@ -463,6 +470,7 @@ impl Serialize for ReportRecord {
             state: self.state,
             tokens: &self.tokens,
             service_levels: &self.service_levels,
+            suspended_identifiers: &self.suspended_identifiers,
         };
         fields.serialize(serializer)
     }

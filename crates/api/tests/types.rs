@@ -90,6 +90,7 @@ fn valid_report_survives_postcard_and_export() {
         state: ReportState::Live,
         tokens: vec!["ab".repeat(16)],
         service_levels: Vec::new(),
+        suspended_identifiers: Vec::new(),
     };
     let parsed: ReportRecord = serde_json::from_str(&json!(record).to_string()).unwrap();
     assert_eq!(parsed.report.validate().unwrap(), report);

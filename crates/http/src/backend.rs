@@ -583,6 +583,8 @@ pub struct SavedReport {
     pub tokens: Vec<String>,
     /// See [`nilhaven_api::ReportRecord::service_levels`].
     pub service_levels: Vec<u8>,
+    /// See [`nilhaven_api::ReportRecord::suspended_identifiers`].
+    pub suspended_identifiers: Vec<nilhaven_api::Identifier>,
 }
 
 /// A read failed for now, with the given cause.

@@ -21,8 +21,6 @@ pub enum DisputeError {
     LimitReached,
     /// No incoming dispute has the ID.
     NotFound,
-    /// A report to suspend has a confirmation time in the future.
-    FutureConfirmation,
 }
 
 impl From<ReportError> for DisputeError {

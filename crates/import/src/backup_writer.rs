@@ -44,7 +44,7 @@ pub(crate) fn list_entries(page: ReportPage) -> impl Iterator<Item = Entry> {
     let proofs = (page.token_proofs.into_iter()).chain(std::iter::repeat(String::new()));
     let entries =
         (page.reports.into_iter().zip(proofs)).map(|(record, proof)| match record.state {
-            ReportState::Live | ReportState::Expired => {
+            ReportState::Live | ReportState::Expired | ReportState::Suspended => {
                 Entry::Report(Box::new(BackupReport::new(record, proof)))
             }
             ReportState::Retracted => Entry::Retracted(record.report.report_id),

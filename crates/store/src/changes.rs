@@ -1,7 +1,6 @@
 //! The reports that have changed since a position in the log, for a backup that follows the store.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
 
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
@@ -13,8 +12,6 @@ use crate::node::Node;
 use crate::raft_types::{LogId, LogPosition, Operation};
 use crate::replica::Replica;
 use crate::report::ReportRecord;
-use crate::storage::disputes::{MatchedDispute, Table};
-use crate::storage::state::State;
 use crate::store::Store;
 use crate::write_policy::ChangedRows;
 
@@ -40,29 +37,19 @@ pub struct ChangePage {
 
 impl ChangePage {
     /// Adds the reports that `operation` can change to `report_ids`.
-    fn add_operation(
-        &mut self,
-        state: &State,
-        operation: &Operation,
-        report_ids: &mut BTreeSet<String>,
-    ) -> io::Result<()> {
+    fn add_operation(&mut self, operation: &Operation, report_ids: &mut BTreeSet<String>) {
         match operation.get_policy().changed_rows {
             ChangedRows::Report(report_id) => drop(report_ids.insert(report_id.to_owned())),
             ChangedRows::ApiTokens => self.has_token_changes = true,
             ChangedRows::Disputes(change) => {
                 self.has_dispute_changes = true;
-                for id in change.list_decided_disputes() {
-                    let dispute: Option<MatchedDispute> =
-                        state.read_value(&Table::Matched.create_key(&id.0))?;
-                    report_ids.extend(dispute.into_iter().flat_map(|dispute| dispute.report_ids));
-                }
+                report_ids.extend(change.list_changed_reports());
             }
             ChangedRows::Nothing
             | ChangedRows::Statistics
             | ChangedRows::AuditLog
             | ChangedRows::ServiceLevels => {}
         }
-        Ok(())
     }
 }
 
@@ -115,7 +102,7 @@ async fn read_page(replica: &Replica, after: Option<LogId>) -> Result<ChangePage
         for entry in entries {
             if let EntryPayload::Normal(command) = &entry.payload {
                 for operation in command.operations.iter() {
-                    changes.add_operation(&current.state, operation, &mut report_ids)?;
+                    changes.add_operation(operation, &mut report_ids);
                 }
             }
             (changes.position, changes.has_more) =

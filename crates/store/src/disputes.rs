@@ -1,26 +1,26 @@
 //! The store's operations for disputes. Reads reflect every earlier acknowledgement, and writes are as
 //! durable as a save.
 
-use std::collections::HashMap;
+mod decisions;
+mod search;
 
-use nilhaven_api::limits::MAX_DISPUTED_REPORTS;
-use nilhaven_api::{Decision, DisputeCount, NormalizedIdentifier};
+use nilhaven_api::DisputeCount;
 use nilhaven_crypto::Token;
 use nilhaven_crypto::sharing::Nonce;
 use nilhaven_disputes::{MAX_LIST_LENGTH, NoticeId};
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 
 use crate::codec::{decode, encode};
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::{HistoryError, HistoryRequirement};
-use crate::report::ReportState;
-use crate::storage::disputes::{
-    DisputeChange, DisputeOutcome, MatchedDispute, OwnDispute, Receipt, Table,
-};
+use crate::storage::dispute_backup::{BackupPosition, SavedDispute};
+use crate::storage::dispute_decisions::{DisputedReports, MatchedDispute};
+use crate::storage::dispute_links::{DisputedToken, Search, create_link_id, parse_token};
+use crate::storage::disputes::{DisputeChange, DisputeOutcome, OwnDispute, Receipt, Table};
+use crate::storage::disputes_v4::MatchedDisputeV4;
 use crate::storage::state::State;
-use crate::store::{MAX_EXPORT_PAGE_BYTES, MAX_EXPORT_PAGE_SIZE, Store};
+use crate::store::Store;
 use crate::writer::commit_operation;
 
 /// How long own and decided disputes stay readable after their notices expire.
@@ -126,59 +126,57 @@ impl Store {
         self.commit_dispute_change(change).await.map(drop)
     }
 
-    /// Finds the live reports of the flagged receipts that lack them, which makes those disputes matched.
-    /// If there is such a receipt, it reads every report, for at most half of the time.
-    pub async fn resolve_disputes(&self) -> Result<(), StoreError> {
-        let read = |state: &State| {
-            state.list_dispute_rows::<Token>(Table::Unresolved, &[], MAX_LIST_LENGTH, |_| true)
-        };
-        let unresolved = self.read_records(read).await?;
-        if unresolved.is_empty() {
-            return Ok(());
-        }
-        let tokens = unresolved.iter().map(|(_, token)| *token);
-        let report_ids = self.find_live_reports(tokens).await?;
-        for (id, token) in unresolved {
-            let id = NoticeId(id.try_into().or(Err(Unavailability::InvalidMessage))?);
-            let change = DisputeChange::Resolve(id, report_ids[&token].clone());
-            self.commit_dispute_change(change).await?;
-        }
-        Ok(())
+    /// Returns for each of `tokens` whether a live report would flag it without a suspension.
+    pub async fn find_suspended_flags(&self, tokens: Vec<Token>) -> Result<Vec<bool>, StoreError> {
+        self.read_records(move |state| {
+            (tokens
+                .into_iter()
+                .map(|token| state.has_suspended_flag(token)))
+            .collect()
+        })
+        .await
     }
 
-    /// Returns the IDs of up to [`MAX_DISPUTED_REPORTS`] live reports on each of `tokens`.
-    async fn find_live_reports(
-        &self,
-        tokens: impl Iterator<Item = Token>,
-    ) -> Result<HashMap<Token, Vec<String>>, StoreError> {
-        let mut report_ids = HashMap::from_iter(tokens.map(|token| (token, Vec::new())));
-        let mut after: Option<String> = None;
-        loop {
-            let started_at = Instant::now();
-            let search_page = move |state: &State| {
-                let page = state.read_reports(
-                    after.as_deref(),
-                    MAX_EXPORT_PAGE_SIZE,
-                    MAX_EXPORT_PAGE_BYTES,
-                )?;
-                for record in (page.iter()).filter(|record| record.state == ReportState::Live) {
-                    for token in record.report.iter().flat_map(|report| &report.tokens) {
-                        if let Some(ids) = report_ids.get_mut(token)
-                            && ids.len() < MAX_DISPUTED_REPORTS
-                            && ids.last() != Some(&record.report_id)
-                        {
-                            ids.push(record.report_id.clone());
-                        }
-                    }
-                }
-                Ok((report_ids, page.last().map(|last| last.report_id.clone())))
-            };
-            (report_ids, after) = self.read_records(search_page).await?;
-            if after.is_none() {
-                return Ok(report_ids);
+    /// Converts the matched disputes of release 0.6.0, which gives their suspended reports their own
+    /// expiry back. It reads only those reports.
+    pub(crate) async fn migrate_disputes(&self) -> Result<(), StoreError> {
+        let read = |state: &State| {
+            if (state.list_dispute_rows(Table::MatchedV4, &[], 1, |_: &MatchedDisputeV4| true)?)
+                .is_empty()
+            {
+                return Ok(Vec::new());
             }
-            tokio::time::sleep(started_at.elapsed()).await;
+            let (mut entries, _) = state.read_dispute_page(BackupPosition::default())?;
+            entries.retain(|entry| matches!(entry, SavedDispute::MatchedV4(..)));
+            Ok(entries)
+        };
+        loop {
+            let entries = self.read_records(read).await?;
+            if entries.is_empty() {
+                return Ok(());
+            }
+            (self.commit_dispute_change(DisputeChange::Merge(entries))).await?;
         }
+    }
+
+    /// Makes the flagged receipts matched disputes, finishes interrupted decisions, and searches for the
+    /// disputes' reports for about a second. Returns whether that search may have more to do.
+    pub async fn resolve_disputes(&self) -> Result<bool, StoreError> {
+        self.migrate_disputes().await?;
+        let read = |state: &State| state.list_row_ids(Table::Unresolved, |_: &Token| true);
+        let ids = (self.read_records(read).await?.into_iter())
+            .map(|(_, id)| {
+                id.try_into()
+                    .map(NoticeId)
+                    .or(Err(Unavailability::InvalidMessage))
+            })
+            .collect::<Result<Vec<_>, _>>()?;
+        if !ids.is_empty() {
+            self.commit_dispute_change(DisputeChange::Match(ids))
+                .await?;
+        }
+        self.finish_decisions().await?;
+        self.advance_searches().await
     }
 
     /// Reads one matched dispute.
@@ -186,55 +184,45 @@ impl Store {
         &self,
         id: NoticeId,
     ) -> Result<Option<MatchedDispute>, StoreError> {
+        self.migrate_disputes().await?;
         self.read_dispute_row(Table::Matched, &id.0).await
     }
 
     /// Returns the first `limit` matched disputes whose IDs follow `after`; with `only_pending`, of those
-    /// that are [pending](MatchedDispute::is_pending).
+    /// that are [pending](MatchedDispute::is_pending). A new one is omitted until its reports are found.
     pub async fn list_matched_disputes(
         &self,
         after: Option<NoticeId>,
         limit: usize,
         only_pending: bool,
     ) -> Result<Vec<MatchedDispute>, StoreError> {
-        let start = (Table::Matched, after.map_or(Vec::new(), |id| id.0.into()));
-        let filter = move |dispute: &MatchedDispute| !only_pending || dispute.is_pending();
-        self.list_dispute_values(start, limit, filter).await
-    }
-
-    /// Returns the identifier of the token of `dispute`, if one of its reports still has it.
-    pub async fn find_disputed_identifier(
-        &self,
-        dispute: &MatchedDispute,
-    ) -> Result<Option<NormalizedIdentifier>, StoreError> {
-        let (report_ids, token) = (dispute.report_ids.clone(), dispute.token);
+        self.migrate_disputes().await?;
         self.read_records(move |state| {
-            for report_id in report_ids {
-                if let Some(report) = state
-                    .read_report(report_id)?
-                    .and_then(|record| record.report)
-                    && let Some(index) = report.tokens.iter().position(|other| *other == token)
-                {
-                    return Ok(Some(report.content.identifiers[index].clone()));
-                }
-            }
-            Ok(None)
+            let (after, mut page) = (after.as_ref().map_or(&[][..], |id| &id.0), Vec::new());
+            state.visit_dispute_rows(
+                Table::Matched,
+                &[],
+                after,
+                |_, dispute: MatchedDispute| {
+                    let search: Option<Search> =
+                        state.read_value(&Table::Search.create_key(&dispute.token.0))?;
+                    let is_listed = search.is_none_or(|search| !search.is_first)
+                        && (!only_pending || dispute.is_pending());
+                    page.extend(is_listed.then_some(dispute));
+                    Ok(page.len() < limit)
+                },
+            )?;
+            Ok(page)
         })
         .await
     }
 
-    /// Records `decision` and changes the dispute's reports in one step, with the visibility of a save.
-    pub async fn decide_dispute(
+    /// Returns the reports of `dispute`, and its identifier.
+    pub async fn read_disputed_reports(
         &self,
-        id: NoticeId,
-        decision: Decision,
-    ) -> Result<DisputeOutcome, StoreError> {
-        let change = DisputeChange::Decide {
-            id,
-            decision,
-            unix_ms: self.get_unix_ms()?,
-        };
-        convert_outcome((self.write_operation(Operation::Dispute(Box::new(change)))).await?)
+        dispute: MatchedDispute,
+    ) -> Result<DisputedReports, StoreError> {
+        (self.read_records(move |state| state.read_disputed_reports(&dispute))).await
     }
 
     /// Returns the encoded own and matched disputes after the position `after`, which is empty for the
@@ -243,17 +231,18 @@ impl Store {
         &self,
         after: Vec<u8>,
     ) -> Result<Option<(Vec<u8>, Vec<u8>)>, StoreError> {
-        let (page, last_key) = self
-            .read_records(move |state| state.read_dispute_page(&after))
-            .await?;
-        Ok((!page.is_empty()).then(|| (encode(&page), last_key)))
+        // Starting over omits nothing.
+        let after = decode(&after).unwrap_or_default();
+        let (page, position) =
+            (self.read_records(move |state| state.read_dispute_page(after))).await?;
+        Ok((!page.is_empty()).then(|| (encode(&page), encode(&position))))
     }
 
     /// Adds the disputes of a `page` from [`Self::back_up_disputes`], also in a store that is behind.
-    /// The reports of that backup must have been restored.
+    /// A page of release 0.6.0 must also be restored after the reports of its backup.
     pub async fn restore_disputes(&self, page: &[u8]) -> Result<(), StoreError> {
         let disputes = decode(page).or(Err(Unavailability::InvalidMessage))?;
-        let operation = Operation::Dispute(Box::new(DisputeChange::Restore(disputes)));
+        let operation = Operation::Dispute(Box::new(DisputeChange::Merge(disputes)));
         match self.check_history() {
             Err(HistoryError::Behind) => {
                 drop(self.write_while_behind([operation].into_iter()).await?)
@@ -302,9 +291,32 @@ impl State {
                 dispute.offer.notice.get_expiry_ms() < cutoff_ms
             })?,
             self.list_row_ids(Table::Matched, |dispute: &MatchedDispute| {
-                !dispute.is_pending() && dispute.receipt.notice.get_expiry_ms() < cutoff_ms
+                !dispute.is_pending()
+                    && !dispute.is_unfinished()
+                    && dispute.receipt.notice.get_expiry_ms() < cutoff_ms
             })?,
+            self.list_unused_links()?,
         ];
         Ok(tables.concat())
+    }
+
+    /// Returns up to [`MAX_LIST_LENGTH`] links of a token without a dispute, or else that token's row.
+    fn list_unused_links(&self) -> std::io::Result<Vec<(Table, Vec<u8>)>> {
+        let is_unused = |row: &DisputedToken| row.dispute_count == 0;
+        let Some((id, _)) = self
+            .list_dispute_rows(Table::Token, &[], 1, is_unused)?
+            .pop()
+        else {
+            return Ok(Vec::new());
+        };
+        let token = parse_token(&id)?;
+        let report_ids = self.list_linked_reports((token, ""), MAX_LIST_LENGTH, |_| true)?;
+        if report_ids.is_empty() {
+            return Ok(vec![(Table::Token, id)]);
+        }
+        let links = report_ids
+            .iter()
+            .map(|report_id| create_link_id(token, report_id));
+        Ok(links.map(|id| (Table::Link, id)).collect())
     }
 }

@@ -39,6 +39,11 @@ pub enum StoreError {
     /// This node's state gives no levels yet.
     #[error("the member's levels are not known yet")]
     UnknownLevels,
+    /// The decision would miss reports.
+    #[error(
+        "the member is still searching its reports for the disputed identifier; repeat the request"
+    )]
+    UnfinishedDisputeSearch,
     /// A store that is behind has no levels to start a new history with.
     #[error(
         "the scoring service has not yet scored every identifier of the store, and the member's holders answer for it until then; check `store.scoring_error` in the status, and repeat the request"

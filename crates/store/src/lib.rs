@@ -81,7 +81,8 @@ pub use report::{
     SaveOutcome, StoredReport,
 };
 pub use status::{Role, StoreStatus};
-pub use storage::disputes::{DisputeOutcome, MatchedDispute, OwnDispute, Receipt};
+pub use storage::dispute_decisions::{DisputedReports, MatchedDispute};
+pub use storage::disputes::{DisputeOutcome, OwnDispute, Receipt};
 pub use storage::initial::{Filler, build_initial_state, copy_initial_state, stream_initial_state};
 pub use storage::shards::{BUCKET_COUNT, ShardLabel};
 pub use storage::statistics::OutcomeSums;

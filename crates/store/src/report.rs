@@ -190,8 +190,22 @@ pub struct ReportRecord {
     pub report_id: String,
     /// `None` if the ID is retracted.
     pub report: Option<StoredReport>,
-    /// Whether the report counts.
+    /// Whether the report counts. It is never `Suspended`, which only the API derives.
     pub state: ReportState,
+    /// The tokens for which it does not count, because a dispute suspends them.
+    pub suspended_tokens: Vec<Token>,
+}
+
+impl ReportRecord {
+    /// Returns whether the report counts for `identifier`. It does not for a victim's.
+    pub(crate) fn is_flagging(&self, identifier: &NormalizedIdentifier) -> bool {
+        let report = self
+            .report
+            .iter()
+            .filter(|_| self.state == ReportState::Live);
+        (report.flat_map(|report| report.content.identifiers.iter().zip(&report.tokens)))
+            .any(|(other, token)| other == identifier && !self.suspended_tokens.contains(token))
+    }
 }
 
 /// Result of retracting one report ID.

@@ -8,7 +8,7 @@ use nilhaven_api::{NormalizedIdentifier, StatisticsRow, VerdictCounts};
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::{HistoryError, HistoryRequirement};
-use crate::report::{ReportState, SaveOutcome};
+use crate::report::SaveOutcome;
 use crate::storage::state::State;
 use crate::storage::statistics::OutcomeSums;
 use crate::store::Store;
@@ -89,12 +89,7 @@ fn is_flagged(state: &State, identifier: &NormalizedIdentifier) -> io::Result<bo
     let mut after = String::new();
     loop {
         let page = state.search_reports(identifier, &after, SEARCH_PAGE_SIZE)?;
-        let live_records = page
-            .iter()
-            .filter(|record| record.state == ReportState::Live);
-        let mut reports = live_records.flat_map(|record| &record.report);
-        // A search also finds the reports that name the identifier as a victim's.
-        if reports.any(|report| report.content.identifiers.contains(identifier)) {
+        if page.iter().any(|record| record.is_flagging(identifier)) {
             return Ok(true);
         }
         match page.get(SEARCH_PAGE_SIZE - 1) {

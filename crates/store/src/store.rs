@@ -310,6 +310,10 @@ impl Store {
         {
             validate_report_id(after, 0)?;
         }
+        // No copy may have the expiry that a suspension of release 0.6.0 has set.
+        if after.is_none() && self.check_history().is_ok() {
+            self.migrate_disputes().await?;
+        }
         let limit = limit.clamp(1, MAX_EXPORT_PAGE_SIZE);
         self.read_records(move |state| {
             state.read_reports(after.as_deref(), limit, MAX_EXPORT_PAGE_BYTES)

@@ -33,7 +33,7 @@ pub(crate) enum ChangedRows<'a> {
     Nothing,
     /// The record with this ID.
     Report(&'a str),
-    /// Own or matched disputes, and the reports of [`DisputeChange::list_decided_disputes`].
+    /// Own or matched disputes, and the reports of [`DisputeChange::list_changed_reports`].
     Disputes(&'a DisputeChange),
     ApiTokens,
     Statistics,
@@ -71,12 +71,21 @@ impl Operation {
             Self::Dispute(change) => match &**change {
                 DisputeChange::Open(_)
                 | DisputeChange::Close(_)
-                | DisputeChange::Decide { .. }
+                | DisputeChange::Decide(_)
+                | DisputeChange::DecideV4 { .. }
+                | DisputeChange::Lift(..)
                 | DisputeChange::Freeze(..)
-                | DisputeChange::Restore(_) => (Witnessed, Copy::Operation, Rows::Disputes(change)),
+                | DisputeChange::Merge(_)
+                | DisputeChange::RestoreV4(_) => {
+                    (Witnessed, Copy::Operation, Rows::Disputes(change))
+                }
                 // The relays offer a notice until it expires, and its ballot has the witness.
-                DisputeChange::Resolve(..) => (Replicated, Copy::Operation, Rows::Disputes(change)),
+                DisputeChange::Match(_) | DisputeChange::ResolveV4(..) => {
+                    (Replicated, Copy::Operation, Rows::Disputes(change))
+                }
                 DisputeChange::Receive(_) => (Replicated, Copy::Operation, Rows::Nothing),
+                // A restore searches again.
+                DisputeChange::Search { .. } => (Committed, Copy::Nothing, Rows::Nothing),
                 DisputeChange::Delete(_) => (Replicated, Copy::Nothing, Rows::Nothing),
             },
             Self::MergeStatistics(row) => match row {

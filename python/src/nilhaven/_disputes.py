@@ -45,7 +45,11 @@ class Dispute:
 
 @dataclass(frozen=True, slots=True)
 class IncomingDispute:
-    """A dispute about the member's `report_ids`. `identifier` is None once none of them has it."""
+    """A dispute about the member's `report_ids`. `identifier` is None once no report has it.
+
+    `report_ids` are the first 1,000 of `report_count`. The decision `suspend` or `retract` does not
+    apply to `later_report_ids`, which have named the identifier only after it.
+    """
 
     id: str
     report_ids: tuple[str, ...]
@@ -53,6 +57,8 @@ class IncomingDispute:
     received_at: datetime
     review_ends_at: datetime
     decision: Decision | None
+    report_count: int = 0
+    later_report_ids: tuple[str, ...] = ()
 
 
 def decode_flag_details(body: JsonObject) -> FlagDetails:
@@ -85,4 +91,6 @@ def decode_incoming_dispute(body: JsonObject) -> IncomingDispute:
         received_at=decode_time(body["received_at"]),
         review_ends_at=decode_time(body["review_ends_at"]),
         decision=body["decision"],
+        report_count=body["report_count"],
+        later_report_ids=tuple(body["later_report_ids"]),
     )

@@ -37,7 +37,7 @@ Category = Literal[
 Verdict = Literal["clear", "suspicious", "known_fraud"]
 RefusalCause = Literal["too_few_responders", "quorum_unreachable", "overloaded"]
 ReportOutcome = Literal["created", "duplicate", "conflict", "retracted", "amended", "not_found"]
-ReportState = Literal["live", "expired", "retracted"]
+ReportState = Literal["live", "expired", "retracted", "suspended"]
 Role = Literal["suspect", "victim"]
 Scope = Literal["query", "report", "admin", "read", "submit", "audit"]
 JsonObject = dict[str, Any]
@@ -141,11 +141,15 @@ class LevelChange:
 
 @dataclass(frozen=True, slots=True)
 class SavedReport:
-    """A report as the member stores it, with its identifiers in canonical spelling."""
+    """A report as the member stores it, with its identifiers in canonical spelling.
+
+    It does not count for its `suspended_identifiers`. If that is all, a live one is `suspended`.
+    """
 
     report: Report
     state: ReportState
     revision: int = 1
+    suspended_identifiers: tuple[Identifier, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -222,7 +226,10 @@ def decode_saved_report(body: JsonObject) -> SavedReport:
         expires_at=decode_time(body["expires_at"]) if body.get("expires_at") else None,
         level=body.get("level"),
     )
-    return SavedReport(report, body["state"], body["revision"])
+    suspended = tuple(
+        Identifier(item["type"], item["value"]) for item in body.get("suspended_identifiers", [])
+    )
+    return SavedReport(report, body["state"], body["revision"], suspended)
 
 
 def decode_report_page(page: JsonObject) -> ReportPage:

@@ -121,6 +121,8 @@ pub(super) fn build_schemas() -> Value {
     let incoming = json!({
         "id": reference_schema("IncomingDisputeId"),
         "report_ids": describe_array("ReportId"),
+        "report_count": {"type": "integer", "minimum": 0, "description": "It can exceed the length of `report_ids`."},
+        "later_report_ids": describe_array("ReportId"),
         "identifier": reference_nullable("Identifier"),
         "received_at": describe_timestamp("When the dispute arrived."),
         "review_ends_at": describe_timestamp("A later decision does not count as a review."),

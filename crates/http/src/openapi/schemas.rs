@@ -260,11 +260,19 @@ fn build_report_schemas() -> Value {
         "level",
         "revision",
     ];
-    let states = [ReportState::Live, ReportState::Expired];
+    let states = [
+        ReportState::Live,
+        ReportState::Expired,
+        ReportState::Suspended,
+    ];
     let record = merge_objects([
         report.clone(),
         json!({
             "state": describe_enum(&states),
+            "suspended_identifiers": {
+                "type": "array", "items": reference_schema("Identifier"),
+                "description": "Those for which the report does not count, because a dispute suspends them.",
+            },
             "service_levels": {
                 "type": "array", "items": {"type": "integer", "minimum": 0, "maximum": 4},
                 "description": "The scoring service's last level for each token, or 0.",
@@ -311,7 +319,7 @@ fn build_report_schemas() -> Value {
             "category": "mule_account",
             "confirmed_at": "2025-01-05T09:30:00Z",
         })),
-        "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens", "service_levels"]].concat()),
+        "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens", "service_levels", "suspended_identifiers"]].concat()),
         "ReportReceipt": describe_object(receipt, &[]),
         "ReportBatchRequest": describe_request(batch, &["allowance", "restore", "token_proofs"]),
         "ReportBatchResponse":

@@ -1,7 +1,6 @@
 //! `GET` and `POST /v1/dispute-backup`.
 
 use hyper::Uri;
-use nilhaven_api::limits::MAX_BATCH_BODY_BYTES;
 use nilhaven_api::{AuditAction, DisputeRestoreReceipt, FieldError};
 
 use super::authorization::{GuardedBody, Requester};
@@ -9,6 +8,9 @@ use super::parse_parameters;
 use crate::MemberBackend;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
+
+/// A page of release 0.6.0 can name 2,000 report IDs of 800 bytes twice, in hexadecimal.
+const MAX_PAGE_BYTES: usize = 8 << 20;
 
 pub(super) async fn back_up_disputes(
     backend: &impl MemberBackend,
@@ -27,7 +29,7 @@ pub(super) async fn restore_disputes(
     caller: Requester,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
-    let disputes = parse_json(&body.read_all(MAX_BATCH_BODY_BYTES).await?)?;
+    let disputes = parse_json(&body.read_all(MAX_PAGE_BYTES).await?)?;
     let entry = caller.audit(AuditAction::RestoreDisputes);
     entry.record(backend).await?;
     let restored = backend.restore_disputes(disputes).await?;

@@ -211,11 +211,5 @@ fn convert_error(error: DisputeError, conflict: FieldError) -> Rejection {
         DisputeError::NotFound => FieldError::new("id", "no incoming dispute has this ID")
             .with_code(ProblemCode::DisputeNotFound)
             .into(),
-        DisputeError::FutureConfirmation => FieldError::new(
-            "decision",
-            "a report's confirmed_at is in the future, so it cannot expire now; amend it first",
-        )
-        .with_code(ProblemCode::DecisionConflict)
-        .into(),
     }
 }

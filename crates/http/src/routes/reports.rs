@@ -256,12 +256,14 @@ impl<B: MemberBackend> ReportRoutes<B> {
                 state,
                 tokens,
                 service_levels,
+                suspended_identifiers,
                 ..
             }) if state != ReportState::Retracted => Ok(create_json_response(&ReportRecord {
                 report: report.into(),
                 state,
                 tokens,
                 service_levels,
+                suspended_identifiers,
             })),
             Some(_) => Err(reject_report_id(
                 ProblemCode::ReportRetracted,
@@ -465,6 +467,7 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
         state,
         tokens,
         service_levels,
+        suspended_identifiers,
     } in saved
     {
         match report {
@@ -473,6 +476,7 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
                 state,
                 tokens,
                 service_levels,
+                suspended_identifiers,
             }),
             None => page.retracted_ids.push(report_id),
         }

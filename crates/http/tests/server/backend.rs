@@ -219,6 +219,7 @@ impl MemberBackend for MockBackend {
                         tokens: Vec::new(),
                         state,
                         service_levels: Vec::new(),
+                        suspended_identifiers: Vec::new(),
                     },
                 );
                 ReportOutcome::Created
@@ -245,6 +246,7 @@ impl MemberBackend for MockBackend {
             tokens: Vec::new(),
             state,
             service_levels: Vec::new(),
+            suspended_identifiers: Vec::new(),
         };
         let entry = saved.entry(report_id.into()).or_insert(tombstone);
         entry.state = state;

@@ -113,6 +113,7 @@ async fn get_report(
                 state: ReportState::Live,
                 tokens: Vec::new(),
                 service_levels: Vec::new(),
+                suspended_identifiers: Vec::new(),
             }));
         }
         Some(None) => (StatusCode::GONE, ProblemCode::ReportRetracted),
@@ -225,6 +226,7 @@ async fn list_reports(
                 state: ReportState::Live,
                 tokens: Vec::new(),
                 service_levels: Vec::new(),
+                suspended_identifiers: Vec::new(),
             }),
             None => page.retracted_ids.push(report_id),
         }

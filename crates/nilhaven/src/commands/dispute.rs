@@ -38,7 +38,7 @@ enum Action {
         #[arg(long)]
         all: bool,
     },
-    /// Make the reports of an incoming dispute stop counting, until you uphold or retract them.
+    /// Make the reports of an incoming dispute stop counting for its identifier, until you uphold or retract them.
     Suspend { id: String },
     /// Keep the reports of an incoming dispute, and end their suspension.
     Uphold { id: String },
@@ -160,10 +160,21 @@ fn format_incoming_dispute(dispute: &IncomingDispute) -> String {
         Some(Decision::Uphold) => "upheld",
         Some(Decision::Retract) => "retracted",
     };
-    join_untrusted_lines(&[format!(
+    let mut lines = vec![format!(
         "{}  {state:9}  review by {:.0}  reports {}",
         dispute.id,
         dispute.review_ends_at,
         dispute.report_ids.join(", ")
-    )])
+    )];
+    let unlisted_count = (dispute.report_count).saturating_sub(dispute.report_ids.len() as u64);
+    if unlisted_count > 0 {
+        lines[0] += &format!(" and {unlisted_count} more");
+    }
+    if !dispute.later_report_ids.is_empty() {
+        let report_ids = dispute.later_report_ids.join(", ");
+        lines.push(format!(
+            "  the decision does not apply to the later reports {report_ids}"
+        ));
+    }
+    join_untrusted_lines(&lines)
 }

@@ -147,10 +147,12 @@ fn print_record(record: &ReportRecord, is_json: bool) -> anyhow::Result<()> {
         confirmed_at,
         ..
     } = &record.report;
-    let state = if record.state == ReportState::Live {
-        "live"
-    } else {
-        "expired"
+    let state = match record.state {
+        ReportState::Live if record.suspended_identifiers.is_empty() => "live",
+        ReportState::Live => "partly-suspended",
+        ReportState::Suspended => "suspended",
+        ReportState::Expired => "expired",
+        ReportState::Retracted => "retracted",
     };
     let text = format!("{report_id}\t{state}\t{category}\t{confirmed_at}");
     print_result(is_json, record, &text)

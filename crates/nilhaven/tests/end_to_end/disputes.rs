@@ -145,18 +145,37 @@ fn decisions_change_verdicts_and_count_as_reviews() {
     let record = cluster.send("m03-0", "GET", "/v1/reports/case-1", "");
     record.assert_problem(404, "report_retracted");
 
+    for (report_id, state) in [("case-1", "live"), ("case-2", "suspended")] {
+        let record = cluster
+            .send("m02-0", "GET", &format!("/v1/reports/{report_id}"), "")
+            .json;
+        assert_eq!(
+            (&record["state"], &record["revision"]),
+            (&json!(state), &json!(1))
+        );
+        assert_eq!(
+            record["suspended_identifiers"],
+            json!([dispute["identifier"]])
+        );
+    }
+
     // A purge spares suspended reports, and the suspension is in the member's cover.
     let purge = json!({"expired_before": "2999-01-01T00:00:00Z"}).to_string();
     let response = cluster.send_until_available("m02-0", "POST", "/v1/report-purges", &purge);
     assert_eq!(response.json["purged"], 0);
     cluster.wait_for_coverage("m02-0");
     cluster.kill_member("m02");
-    wait_until("a complete verdict with one flagger", || {
-        let verdict = cluster.query_once("m05-0", &build_query(&["d-1"])).json;
-        let is_expected =
-            verdict["complete"] == true && verdict["identifiers"][0]["flagged_by"] == 1;
-        is_expected.then_some(()).ok_or(verdict)
-    });
+    wait_until(
+        "a complete verdict without the suspended identifier only",
+        || {
+            let verdict = cluster
+                .query_once("m05-0", &build_query(&["d-1", "d-2"]))
+                .json;
+            let flag_counts = [0, 1].map(|index| &verdict["identifiers"][index]["flagged_by"]);
+            let is_expected = verdict["complete"] == true && flag_counts == [1, 2];
+            is_expected.then_some(()).ok_or(verdict)
+        },
+    );
     cluster.restart_member("m02");
     assert_eq!(list_incoming(&cluster, "m02-0", "?pending=true").len(), 1);
 
@@ -181,6 +200,20 @@ fn decisions_change_verdicts_and_count_as_reviews() {
     let expected = "dispute c-1 is closed: flagged by 3, reviewed by 2\n";
     assert_eq!(run_dispute_command(&cluster, "m00", "get c-1"), expected);
     assert_eq!(run_dispute_command(&cluster, "m00", "list"), expected);
+}
+
+#[test]
+fn dispute_during_a_suspension_is_listed_and_counted() {
+    let cluster = TestCluster::start();
+    cluster.save_report("m02-0", "case-1", &["d-1"]);
+    open_dispute(&cluster, "c-1", "d-1", 3600);
+    let first = wait_for_incoming(&cluster, "m02-0", 1).remove(0);
+    send_decision(&cluster, "m02-0", &first, "suspend");
+    open_dispute(&cluster, "c-2", "d-1", 1);
+    assert_eq!(wait_for_count(&cluster, "c-2")["flagged_by"], 1);
+    for dispute in wait_for_incoming(&cluster, "m02-0", 2) {
+        assert_eq!(dispute["report_ids"], json!(["case-1"]));
+    }
 }
 
 #[test]

@@ -429,7 +429,7 @@ fn suspended_report_counts_again_when_its_dispute_is_upheld_after_a_restore() {
             .send_until_available(NODES[2], "GET", "/v1/reports/case-1", "")
             .json
     };
-    assert_eq!(read_report()["state"], "expired");
+    assert_eq!(read_report()["state"], "suspended");
     run_command(&cluster, &["dispute", "uphold", id]).unwrap();
     assert_eq!(read_report()["state"], "live");
     assert_eq!(read_report()["expires_at"], Value::Null);

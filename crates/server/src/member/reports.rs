@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilhaven_api::{ReportOutcome, ValidReport};
+use nilhaven_api::{Identifier, ReportOutcome, ReportState, ValidReport};
 use nilhaven_crypto::Token;
 use nilhaven_http::{ReportError, SavedReport};
 use nilhaven_identifier::NormalizedIdentifier;
@@ -135,12 +135,26 @@ impl Node {
 
 /// Converts a stored record to its API form, which has each identifier in one form.
 pub fn convert_record(store: &nilhaven_store::Store, mut record: ReportRecord) -> SavedReport {
+    let mut suspended_identifiers = Vec::new();
     if let Some(report) = &mut record.report {
         for index in (1..report.tokens.len()).rev() {
-            if report.find_reported_form(index).is_some() {
+            if let Some(reported_index) = report.find_reported_form(index) {
                 report.content.identifiers.remove(index);
-                report.tokens.remove(index);
+                // Queries and disputes use the added form.
+                if (record.suspended_tokens).contains(&report.tokens.remove(index)) {
+                    record.suspended_tokens.push(report.tokens[reported_index]);
+                }
             }
+        }
+        let pairs = report.content.identifiers.iter().zip(&report.tokens);
+        let suspended = pairs.filter(|(_, token)| record.suspended_tokens.contains(token));
+        suspended_identifiers.extend(suspended.map(|(identifier, _)| {
+            Identifier::new(identifier.identifier_type(), identifier.value())
+        }));
+        if record.state == ReportState::Live
+            && suspended_identifiers.len() == report.tokens.len().max(1)
+        {
+            record.state = ReportState::Suspended;
         }
     }
     let tokens = record.report.iter().flat_map(|report| &report.tokens);
@@ -151,5 +165,6 @@ pub fn convert_record(store: &nilhaven_store::Store, mut record: ReportRecord) -
         report_id: record.report_id,
         report: record.report.map(|report| report.content),
         state: record.state,
+        suspended_identifiers,
     }
 }

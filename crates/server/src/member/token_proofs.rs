@@ -81,6 +81,7 @@ mod tests {
             state: ReportState::Live,
             tokens: tokens.map(|token| hex::encode(token.0)).to_vec(),
             service_levels: Vec::new(),
+            suspended_identifiers: Vec::new(),
         };
         let proofs = prove_tokens(&key, &[None, Some(report.clone())].map(create_saved));
         let [proof] = &proofs[..] else {

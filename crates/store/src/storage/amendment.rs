@@ -140,6 +140,7 @@ impl Transaction<'_> {
         if saved_state == ReportState::Live {
             self.count_report(saved, false)?;
         }
-        Ok(())
+        self.update_links(saved, false)?;
+        self.update_links(amended, true)
     }
 }

@@ -1,163 +1,264 @@
-//! The disputes in a backup. They are read after its reports, so a restore repeats each decision
-//! that the restored reports lack.
+//! The disputes in a backup. A page holds the effects of decisions, and a restore merges those: pages
+//! can be restored in any order, repeatedly, and before or after the reports.
 
 use std::io;
 
 use nilhaven_api::Decision;
-use nilhaven_disputes::NoticeId;
+use nilhaven_api::limits::MAX_DISPUTED_REPORTS;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::disputes::{MatchedDispute, OwnDispute, Receipt, SharedSuspension, Suspension, Table};
+use super::dispute_decisions::MatchedDispute;
+use super::disputes::{OwnDispute, Receipt, Table};
+use super::disputes_v4::MatchedDisputeV4;
 use super::state::State;
 use super::transaction::Transaction;
 use crate::codec::encode;
 
-/// A page ends with the dispute that reaches this size.
+/// A page ends with the entry that reaches this size, and a [`DisputePart`] with the report ID that does.
 const PAGE_BYTES: usize = 64 << 10;
 
-/// Its encoding is part of the backup format.
+/// An entry of a page. Its encoding is part of the backup format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SavedDispute {
     Own(OwnDispute),
-    /// With its receipt, while that exists.
-    Matched(MatchedDispute, Option<Receipt>),
+    /// From release 0.6.0, with its receipt while that exists.
+    MatchedV4(MatchedDisputeV4, Option<Receipt>),
+    Matched(DisputePart),
+}
+
+/// A matched dispute with some of its reports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DisputePart {
+    pub dispute: MatchedDispute,
+    /// With the ballot. `None` once it is deleted.
+    pub receipt: Option<Receipt>,
+    /// The reports that the decision suspends or has retracted.
+    pub affected_ids: Vec<String>,
+    /// Further reports that name the token.
+    pub other_ids: Vec<String>,
+}
+
+impl SavedDispute {
+    /// Returns the reports whose records a merge of this entry can change.
+    pub(super) fn list_changed_reports(&self) -> &[String] {
+        match self {
+            Self::MatchedV4(dispute, _) => &dispute.report_ids,
+            Self::Matched(part) if part.dispute.decision == Some(Decision::Retract) => {
+                &part.affected_ids
+            }
+            Self::Own(_) | Self::Matched(_) => &[],
+        }
+    }
+
+    fn count_reports(&self) -> usize {
+        match self {
+            Self::Own(_) => 0,
+            Self::MatchedV4(dispute, _) => dispute.report_ids.len(),
+            Self::Matched(part) => part.affected_ids.len() + part.other_ids.len(),
+        }
+    }
+}
+
+/// The last entry that a backup has read. The tables are read in this order, since a migration moves
+/// disputes from the first to the second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum BackupPosition {
+    MatchedV4(Vec<u8>),
+    Matched(Vec<u8>, Option<PartPosition>),
+    Own(Vec<u8>),
+}
+
+impl Default for BackupPosition {
+    fn default() -> Self {
+        Self::MatchedV4(Vec::new())
+    }
+}
+
+/// The end of a part that is not its dispute's last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PartPosition {
+    /// If it changes, the earlier parts are outdated, and are read again.
+    phase: DecisionPhase,
+    last_report_id: String,
+}
+
+/// The decision, and whether it has further steps.
+type DecisionPhase = (Option<Decision>, bool);
+
+fn get_phase(dispute: &MatchedDispute) -> DecisionPhase {
+    (dispute.decision, dispute.resume_after.is_some())
 }
 
 impl State {
-    /// Returns the disputes whose keys follow `after`, and the last one's key.
+    /// Returns the entries that follow `position`, and the position after them.
     pub(crate) fn read_dispute_page(
         &self,
-        after: &[u8],
-    ) -> io::Result<(Vec<SavedDispute>, Vec<u8>)> {
-        let (mut page, mut page_bytes, mut last_key) = (Vec::new(), 0, after.to_vec());
+        mut position: BackupPosition,
+    ) -> io::Result<(Vec<SavedDispute>, BackupPosition)> {
+        let (mut page, mut page_bytes, mut report_count) = (Vec::new(), 0, 0);
         while page_bytes < PAGE_BYTES
-            && let Some((key, dispute)) = self.read_next_dispute(&last_key)?
+            && report_count < MAX_DISPUTED_REPORTS
+            && let Some((entry, next)) = self.read_next_entry(&position)?
         {
-            (page_bytes, last_key) = (page_bytes + encode(&dispute).len(), key);
-            page.push(dispute);
+            page_bytes += encode(&entry).len();
+            report_count += entry.count_reports();
+            position = next;
+            page.push(entry);
         }
-        Ok((page, last_key))
+        Ok((page, position))
     }
 
-    fn read_next_dispute(&self, after: &[u8]) -> io::Result<Option<(Vec<u8>, SavedDispute)>> {
-        let own_id = after.strip_prefix(&Table::Own.create_key(&[])[..]);
-        if own_id.is_none() {
-            let id = after.get(2..).unwrap_or_default();
-            if let Some((id, dispute)) = self
-                .list_dispute_rows(Table::Matched, id, 1, |_| true)?
-                .pop()
-            {
-                let receipt = self.read_value(&Table::Receipt.create_key(&id))?;
-                return Ok(Some((
-                    Table::Matched.create_key(&id),
-                    SavedDispute::Matched(dispute, receipt),
-                )));
+    fn read_next_row<T: DeserializeOwned>(
+        &self,
+        table: Table,
+        after: &[u8],
+    ) -> io::Result<Option<(Vec<u8>, T)>> {
+        Ok(self.list_dispute_rows(table, after, 1, |_| true)?.pop())
+    }
+
+    fn read_next_entry(
+        &self,
+        position: &BackupPosition,
+    ) -> io::Result<Option<(SavedDispute, BackupPosition)>> {
+        match position {
+            BackupPosition::MatchedV4(after) => {
+                match self.read_next_row(Table::MatchedV4, after)? {
+                    Some((id, dispute)) => {
+                        let receipt = self.read_value(&Table::Receipt.create_key(&id))?;
+                        let entry = SavedDispute::MatchedV4(dispute, receipt);
+                        Ok(Some((entry, BackupPosition::MatchedV4(id))))
+                    }
+                    None => self.read_next_entry(&BackupPosition::Matched(Vec::new(), None)),
+                }
+            }
+            BackupPosition::Matched(after, part_position) => {
+                let id = match part_position {
+                    Some(_) => after.clone(),
+                    None => match self.read_next_row::<MatchedDispute>(Table::Matched, after)? {
+                        Some((id, _)) => id,
+                        None => return self.read_next_entry(&BackupPosition::Own(Vec::new())),
+                    },
+                };
+                match self.read_dispute_part(&id, part_position.as_ref())? {
+                    Some((part, next)) => Ok(Some((
+                        SavedDispute::Matched(part),
+                        BackupPosition::Matched(id, next),
+                    ))),
+                    None => self.read_next_entry(&BackupPosition::Matched(id, None)),
+                }
+            }
+            BackupPosition::Own(after) => Ok((self.read_next_row(Table::Own, after)?)
+                .map(|(id, dispute)| (SavedDispute::Own(dispute), BackupPosition::Own(id)))),
+        }
+    }
+
+    /// Reads the part of the matched dispute `id` that follows `position`, and the position of the next one.
+    pub(crate) fn read_dispute_part(
+        &self,
+        id: &[u8],
+        position: Option<&PartPosition>,
+    ) -> io::Result<Option<(DisputePart, Option<PartPosition>)>> {
+        let read_dispute = || self.read_value::<MatchedDispute>(&Table::Matched.create_key(id));
+        // A dispute has few phases, so this ends.
+        while let Some(dispute) = read_dispute()? {
+            let (phase, notice_id) = (get_phase(&dispute), dispute.compute_id());
+            let position = position.filter(|position| position.phase == phase);
+            let after = position.map_or("", |position| &position.last_report_id);
+            let (mut affected_ids, mut other_ids) = (Vec::new(), Vec::new());
+            let (mut byte_count, mut next) = (0, None);
+            self.visit_links(dispute.token, after, |report_id, link| {
+                match dispute.has_affected(notice_id, &link) {
+                    true => affected_ids.push(report_id.to_owned()),
+                    false if link.is_named => other_ids.push(report_id.to_owned()),
+                    false => return Ok(true),
+                }
+                byte_count += report_id.len();
+                let is_full = byte_count >= PAGE_BYTES
+                    || affected_ids.len() + other_ids.len() >= MAX_DISPUTED_REPORTS;
+                next = is_full.then(|| PartPosition {
+                    phase,
+                    last_report_id: report_id.to_owned(),
+                });
+                Ok(!is_full)
+            })?;
+            if read_dispute()?.is_some_and(|later| get_phase(&later) == phase) {
+                let part = DisputePart {
+                    dispute,
+                    receipt: self.read_value(&Table::Receipt.create_key(id))?,
+                    affected_ids,
+                    other_ids,
+                };
+                return Ok(Some((part, next)));
             }
         }
-        let row = self
-            .list_dispute_rows(Table::Own, own_id.unwrap_or_default(), 1, |_| true)?
-            .pop();
-        Ok(row.map(|(id, dispute)| (Table::Own.create_key(&id), SavedDispute::Own(dispute))))
+        Ok(None)
     }
 }
 
 impl Transaction<'_> {
-    /// Of two decisions, the later one stays.
-    pub(super) fn restore_dispute(&mut self, dispute: &SavedDispute) -> io::Result<()> {
-        match dispute {
-            SavedDispute::Own(dispute) => {
-                let id = dispute.dispute_id.as_bytes();
-                if self.read_row::<OwnDispute>(Table::Own, id)?.is_none() {
-                    self.write_row(Table::Own, id, dispute);
-                }
-                Ok(())
+    pub(super) fn merge_dispute(&mut self, entry: &SavedDispute) -> io::Result<()> {
+        match entry {
+            SavedDispute::Own(dispute) => self.merge_own_dispute(dispute),
+            SavedDispute::MatchedV4(dispute, receipt) => {
+                self.migrate_dispute(dispute.receipt.notice.compute_id())?;
+                self.merge_receipt(receipt.as_ref())?;
+                self.merge_dispute_v4(dispute)
             }
-            SavedDispute::Matched(dispute, receipt) => {
-                let id = dispute.receipt.notice.compute_id();
-                let saved = self.read_row::<Receipt>(Table::Receipt, &id.0)?;
-                // A frozen ballot may have been sent.
-                if let Some(receipt) = receipt
-                    && saved.is_none_or(|saved| saved.ballot.is_none())
-                {
-                    self.write_row(Table::Receipt, &id.0, receipt);
-                }
-                self.restore_matched_dispute(id, dispute.clone())
+            SavedDispute::Matched(part) => {
+                self.migrate_dispute(part.dispute.compute_id())?;
+                self.merge_dispute_part(part)
             }
         }
     }
 
-    fn restore_matched_dispute(
-        &mut self,
-        id: NoticeId,
-        mut dispute: MatchedDispute,
-    ) -> io::Result<()> {
-        let saved = self.read_row::<MatchedDispute>(Table::Matched, &id.0)?;
-        for suspension in &dispute.suspensions {
-            match dispute.decision {
-                Some(Decision::Suspend) => self.restore_suspension(id, suspension)?,
-                _ => self.repeat_expiry_change(suspension, suspension.former_expires_at_ms)?,
-            }
-        }
-        let decision = dispute
-            .decision
-            .max(saved.as_ref().and_then(|saved| saved.decision));
-        if let Some(saved) = saved {
-            dispute.is_reviewed |= saved.is_reviewed;
-            let is_saved_suspended = saved.decision == Some(Decision::Suspend);
-            dispute.report_ids.extend(saved.report_ids);
-            dispute.report_ids.sort_unstable();
-            dispute.report_ids.dedup();
-            if dispute.decision != Some(Decision::Suspend) {
-                dispute.suspensions.retain(|_| !is_saved_suspended);
-            }
-            if is_saved_suspended {
-                let is_new = |new: &Suspension| {
-                    (saved.suspensions.iter()).all(|old| old.report_id != new.report_id)
-                };
-                dispute.suspensions.retain(is_new);
-                dispute.suspensions.extend(saved.suspensions);
-                dispute.decision = saved.decision;
-            }
-        }
-        // A retraction is repeated, since the backup may have its reports.
-        dispute
-            .decision
-            .take_if(|decision| *decision == Decision::Retract);
-        self.write_row(Table::Matched, &id.0, &dispute);
-        match decision {
-            // At that time, it does not count as a review.
-            Some(decision) => self.decide_dispute(id, decision, i64::MAX).map(drop),
-            None => Ok(()),
-        }
-    }
-
-    fn restore_suspension(&mut self, id: NoticeId, suspension: &Suspension) -> io::Result<()> {
-        self.repeat_expiry_change(suspension, Some(suspension.expires_at_ms))?;
-        let key = suspension.report_id.as_bytes();
-        let mut shared =
-            (self.read_row(Table::Suspended, key)?).unwrap_or_else(|| SharedSuspension {
-                suspension: suspension.clone(),
-                dispute_ids: Vec::new(),
-            });
-        if !shared.dispute_ids.contains(&id) {
-            shared.dispute_ids.push(id);
-            self.write_row(Table::Suspended, key, &shared);
+    fn merge_own_dispute(&mut self, dispute: &OwnDispute) -> io::Result<()> {
+        let id = dispute.dispute_id.as_bytes();
+        let saved = self.read_row::<OwnDispute>(Table::Own, id)?;
+        if saved.is_none_or(|saved| saved.offer == dispute.offer && saved.count.is_none()) {
+            self.write_row(Table::Own, id, dispute);
         }
         Ok(())
     }
 
-    /// Sets `expires_at_ms` if the report's revision precedes the decision of `suspension`.
-    fn repeat_expiry_change(
-        &mut self,
-        suspension: &Suspension,
-        expires_at_ms: Option<i64>,
-    ) -> io::Result<()> {
-        match self.read_live_or_expired_report(&suspension.report_id)? {
-            Some((mut report, state)) if report.content.revision <= suspension.former_revision => {
-                report.content.revision = suspension.former_revision;
-                self.replace_expiry(&report, state, expires_at_ms)
+    pub(super) fn merge_receipt(&mut self, receipt: Option<&Receipt>) -> io::Result<()> {
+        if let Some(receipt) = receipt {
+            let id = receipt.notice.compute_id();
+            let saved = self.read_row::<Receipt>(Table::Receipt, &id.0)?;
+            // A frozen ballot may have been sent.
+            if saved.is_none_or(|saved| saved.ballot.is_none()) {
+                self.write_row(Table::Receipt, &id.0, receipt);
             }
-            _ => Ok(()),
         }
+        Ok(())
+    }
+
+    /// Of two decisions, the later one stays. It changes only the reports that `part` lists as affected.
+    pub(super) fn merge_dispute_part(&mut self, part: &DisputePart) -> io::Result<()> {
+        self.merge_receipt(part.receipt.as_ref())?;
+        let (id, restored) = (part.dispute.compute_id(), &part.dispute);
+        let mut dispute = self.load_matched_dispute(restored, false)?;
+        dispute.is_reviewed |= restored.is_reviewed;
+        if restored.receipt.received_at_ms < dispute.receipt.received_at_ms {
+            dispute.receipt = restored.receipt.clone();
+        }
+        if restored.decision > dispute.decision {
+            (dispute.decision, dispute.resume_after) = (restored.decision, None);
+        }
+        for report_id in &part.affected_ids {
+            if restored.decision == Some(Decision::Retract) {
+                self.retract_linked_report((dispute.token, report_id), id)?;
+            } else if dispute.decision == Some(Decision::Suspend) {
+                self.update_suspension((id, &mut dispute), report_id, true)?;
+            }
+        }
+        for report_id in part.affected_ids.iter().chain(&part.other_ids) {
+            self.refresh_link(dispute.token, report_id)?;
+            if !dispute.is_pending() {
+                self.update_suspension((id, &mut dispute), report_id, false)?;
+            }
+        }
+        self.write_matched_dispute(&dispute);
+        Ok(())
     }
 }

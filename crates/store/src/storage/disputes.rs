@@ -5,14 +5,18 @@
 //! | `wo`, dispute ID | [`OwnDispute`] |
 //! | `wd`, UTC day | the number of own disputes of that day |
 //! | `wr`, notice ID | [`Receipt`], for every dispute in the consortium |
-//! | `wu`, notice ID | the token of a flagged receipt whose reports have not been found yet |
-//! | `wm`, notice ID | [`MatchedDispute`] |
-//! | `ws`, report ID | [`SharedSuspension`] |
+//! | `wu`, notice ID | the token of a flagged receipt that is not a matched dispute yet |
+//! | `wi`, notice ID | [`MatchedDispute`] |
+//! | `wf`, notice ID | empty, while that dispute's decision has further steps |
+//! | `wt`, token | [`DisputedToken`](super::dispute_links::DisputedToken) |
+//! | `wq`, token | [`Search`](super::dispute_links::Search) |
+//! | `wl`, token, report ID | [`ReportLink`](super::dispute_links::ReportLink) |
+//! | `wm` and `ws` | see [`super::disputes_v4`] |
 
 use std::io;
 use std::ops::Bound;
 
-use nilhaven_api::limits::{MAX_DISPUTES_PER_DAY, MAX_REVISION};
+use nilhaven_api::limits::MAX_DISPUTES_PER_DAY;
 use nilhaven_api::{Decision, DisputeCount};
 use nilhaven_crypto::Token;
 use nilhaven_crypto::sharing::Nonce;
@@ -21,12 +25,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::dispute_backup::SavedDispute;
+use super::dispute_decisions::{DecisionStep, MatchedDispute};
+use super::dispute_links::{SearchProgress, parse_token};
+use super::disputes_v4::MatchedDisputeV4;
 use super::engine::convert_error;
-use super::expiry::CLOCK_TOLERANCE_MS;
 use super::state::{RECORDS, State};
 use super::transaction::Transaction;
 use crate::codec::{decode, encode};
-use crate::report::{ReportState, StoredReport};
 
 /// The second byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +41,13 @@ pub(crate) enum Table {
     DailyCount = b'd',
     Receipt = b'r',
     Unresolved = b'u',
-    Matched = b'm',
-    Suspended = b's',
+    MatchedV4 = b'm',
+    SuspendedV4 = b's',
+    Matched = b'i',
+    Unfinished = b'f',
+    Token = b't',
+    Search = b'q',
+    Link = b'l',
 }
 
 impl Table {
@@ -66,7 +76,7 @@ pub struct Receipt {
     pub notice: Notice,
     /// The Unix time of its arrival.
     pub received_at_ms: i64,
-    /// Whether the member's level of the token was above 0 then.
+    /// Whether the member's level of the token was above 0 then, or would have been without a suspension.
     pub is_flagged: bool,
     /// Whether the notice's manifest version had the same members as the newest one then.
     pub may_vote: bool,
@@ -81,76 +91,47 @@ impl Receipt {
     }
 }
 
-/// A dispute about a token that this member flags.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MatchedDispute {
-    /// The receipt, without its ballot.
-    pub receipt: Receipt,
-    /// The disputed token.
-    pub token: Token,
-    /// The reports that flagged it.
-    pub report_ids: Vec<String>,
-    /// The latest decision.
-    pub decision: Option<Decision>,
-    /// Whether the first decision was within the review period.
-    pub(super) is_reviewed: bool,
-    /// After `Suspend`, those that it takes part in; after another decision, those that it has lifted.
-    pub(super) suspensions: Vec<Suspension>,
-}
-
-impl MatchedDispute {
-    /// Returns whether the staff have yet to uphold or retract.
-    pub fn is_pending(&self) -> bool {
-        self.decision < Some(Decision::Uphold)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Suspension {
-    pub report_id: String,
-    /// The report's revision before the decision. A backup may have read the report that early.
-    pub former_revision: u64,
-    /// The expiry that the suspension has set. If the report has another one later, that stays.
-    pub expires_at_ms: i64,
-    pub former_expires_at_ms: Option<i64>,
-}
-
-/// A report's suspension, which lasts until each of the disputes that asked for it is decided.
-#[derive(Serialize, Deserialize)]
-pub(super) struct SharedSuspension {
-    pub suspension: Suspension,
-    pub dispute_ids: Vec<NoticeId>,
-}
-
 /// An operation on the rows. Repeating one changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DisputeChange {
     Open(OwnDispute),
     Close(Vec<(String, DisputeCount)>),
     Receive(Vec<(Receipt, Token)>),
-    /// The IDs of the reports on each notice's token.
-    Resolve(NoticeId, Vec<String>),
-    Decide {
+    ResolveV4(NoticeId, Vec<String>),
+    DecideV4 {
         id: NoticeId,
         decision: Decision,
         unix_ms: i64,
     },
     Freeze(Vec<NoticeId>, Nonce),
     Delete(Vec<(Table, Vec<u8>)>),
-    /// It must follow the restore of the reports.
-    Restore(Vec<SavedDispute>),
+    RestoreV4(Vec<SavedDispute>),
+    /// Makes flagged receipts matched disputes.
+    Match(Vec<NoticeId>),
+    Search {
+        /// Reports that may name each token.
+        links: Vec<(Token, Vec<String>)>,
+        advanced_tokens: Vec<Token>,
+        progress: SearchProgress,
+    },
+    Decide(DecisionStep),
+    Lift(NoticeId, Vec<String>),
+    /// Restores entries of a backup, or migrates rows of format 4.
+    Merge(Vec<SavedDispute>),
 }
 
 impl DisputeChange {
-    /// Returns the matched disputes whose reports it can change.
-    pub(crate) fn list_decided_disputes(&self) -> Vec<NoticeId> {
-        let get_id = |dispute: &SavedDispute| match dispute {
-            SavedDispute::Matched(dispute, _) => Some(dispute.receipt.notice.compute_id()),
-            SavedDispute::Own(_) => None,
-        };
+    /// Returns the reports whose records it can change. Those of an operation of format 4 are in the
+    /// migration that follows it.
+    pub(crate) fn list_changed_reports(&self) -> Vec<String> {
         match self {
-            Self::Decide { id, .. } => vec![*id],
-            Self::Restore(disputes) => disputes.iter().filter_map(get_id).collect(),
+            Self::Decide(step) if step.decision == Decision::Retract => step.report_ids.clone(),
+            Self::Merge(entries) => Vec::from_iter(
+                entries
+                    .iter()
+                    .flat_map(SavedDispute::list_changed_reports)
+                    .cloned(),
+            ),
             _ => Vec::new(),
         }
     }
@@ -175,7 +156,7 @@ pub enum DisputeOutcome {
     LimitReached,
     /// No matched dispute has the ID.
     NotFound,
-    /// A report cannot be suspended, because its expiry must follow its confirmation time.
+    /// A decision of release 0.6.0 could not suspend a report with a future confirmation time.
     FutureConfirmation,
 }
 
@@ -183,11 +164,7 @@ impl Transaction<'_> {
     pub(super) fn change_disputes(&mut self, change: &DisputeChange) -> io::Result<DisputeOutcome> {
         match change {
             DisputeChange::Open(dispute) => return self.open_dispute(dispute),
-            DisputeChange::Decide {
-                id,
-                decision,
-                unix_ms,
-            } => return self.decide_dispute(*id, *decision, *unix_ms),
+            DisputeChange::Decide(step) => return self.apply_decision_step(step),
             DisputeChange::Close(counts) => {
                 for (dispute_id, count) in counts {
                     self.close_dispute(dispute_id, *count)?;
@@ -198,19 +175,54 @@ impl Transaction<'_> {
                     self.save_receipt(receipt, token)?;
                 }
             }
-            DisputeChange::Resolve(id, report_ids) => self.resolve_dispute(*id, report_ids)?,
+            DisputeChange::Match(ids) => {
+                for id in ids {
+                    self.match_receipt(*id)?;
+                }
+            }
+            DisputeChange::Search {
+                links,
+                advanced_tokens,
+                progress,
+            } => {
+                for (token, report_ids) in links {
+                    self.link_reports(*token, report_ids)?;
+                }
+                for token in advanced_tokens {
+                    self.advance_search(*token, progress)?;
+                }
+            }
             DisputeChange::Freeze(ids, nonce) => {
                 for id in ids {
                     self.freeze_ballot(*id, *nonce)?;
                 }
             }
             DisputeChange::Delete(rows) => {
-                let keys = rows.iter().map(|(table, id)| (table.create_key(id), None));
-                self.pending_rows.extend(keys);
+                for (table, id) in rows {
+                    self.delete_outdated_row(*table, id)?;
+                }
             }
-            DisputeChange::Restore(disputes) => {
-                for dispute in disputes {
-                    self.restore_dispute(dispute)?;
+            DisputeChange::Lift(id, report_ids) => {
+                self.lift_suspensions(*id, report_ids)?;
+                return Ok(DisputeOutcome::Decided);
+            }
+            DisputeChange::Merge(entries) => {
+                for entry in entries {
+                    self.merge_dispute(entry)?;
+                }
+                return Ok(DisputeOutcome::Decided);
+            }
+            DisputeChange::ResolveV4(id, report_ids) => self.resolve_dispute_v4(*id, report_ids)?,
+            DisputeChange::DecideV4 {
+                id,
+                decision,
+                unix_ms,
+            } => {
+                return self.decide_dispute_v4(*id, *decision, *unix_ms);
+            }
+            DisputeChange::RestoreV4(entries) => {
+                for entry in entries {
+                    self.restore_dispute_v4(entry)?;
                 }
                 return Ok(DisputeOutcome::Decided);
             }
@@ -228,6 +240,21 @@ impl Transaction<'_> {
 
     pub(super) fn write_row(&mut self, table: Table, id: &[u8], value: &impl Serialize) {
         (self.pending_rows).insert(table.create_key(id), Some(encode(value)));
+    }
+
+    pub(super) fn delete_row(&mut self, table: Table, id: &[u8]) {
+        self.pending_rows.insert(table.create_key(id), None);
+    }
+
+    fn delete_outdated_row(&mut self, table: Table, id: &[u8]) -> io::Result<()> {
+        match table {
+            Table::Matched => self.delete_matched_dispute(id)?,
+            // Another dispute has arrived since the row was listed.
+            Table::Token | Table::Link
+                if self.read_disputed_token(parse_token(id)?)?.dispute_count > 0 => {}
+            _ => self.delete_row(table, id),
+        }
+        Ok(())
     }
 
     fn open_dispute(&mut self, dispute: &OwnDispute) -> io::Result<DisputeOutcome> {
@@ -271,25 +298,12 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn resolve_dispute(&mut self, NoticeId(id): NoticeId, report_ids: &[String]) -> io::Result<()> {
-        let token = self.read_row(Table::Unresolved, &id)?;
-        let receipt = self.read_row(Table::Receipt, &id)?;
-        (self.pending_rows).insert(Table::Unresolved.create_key(&id), None);
-        let is_restored = (self.read_row::<MatchedDispute>(Table::Matched, &id)?).is_some();
-        let is_new = !report_ids.is_empty() && !is_restored;
-        if let Some((token, receipt)) = token.zip(receipt).filter(|_| is_new) {
-            let dispute = MatchedDispute {
-                receipt: Receipt {
-                    ballot: None,
-                    ..receipt
-                },
-                token,
-                report_ids: report_ids.to_vec(),
-                decision: None,
-                is_reviewed: false,
-                suspensions: Vec::new(),
-            };
-            self.write_row(Table::Matched, &id, &dispute);
+    fn match_receipt(&mut self, id: NoticeId) -> io::Result<()> {
+        let token = self.read_row(Table::Unresolved, &id.0)?;
+        self.delete_row(Table::Unresolved, &id.0);
+        if let Some((token, receipt)) = token.zip(self.read_row(Table::Receipt, &id.0)?) {
+            self.migrate_dispute(id)?;
+            self.load_matched_dispute(&MatchedDispute::new(&receipt, token), true)?;
         }
         Ok(())
     }
@@ -297,168 +311,48 @@ impl Transaction<'_> {
     fn freeze_ballot(&mut self, NoticeId(id): NoticeId, nonce: Nonce) -> io::Result<()> {
         if let Some(mut receipt) = self.read_row::<Receipt>(Table::Receipt, &id)? {
             let matched = self.read_row::<MatchedDispute>(Table::Matched, &id)?;
+            let matched_v4 = self.read_row::<MatchedDisputeV4>(Table::MatchedV4, &id)?;
+            let is_reviewed = matched.is_some_and(|matched| matched.is_reviewed)
+                || matched_v4.is_some_and(|matched| matched.is_reviewed);
             receipt.ballot.get_or_insert(Ballot {
                 is_flagged: receipt.is_flagged,
-                is_reviewed: matched.is_some_and(|matched| matched.is_reviewed),
+                is_reviewed,
                 nonce,
             });
             self.write_row(Table::Receipt, &id, &receipt);
         }
         Ok(())
     }
-
-    pub(super) fn decide_dispute(
-        &mut self,
-        NoticeId(id): NoticeId,
-        decision: Decision,
-        unix_ms: i64,
-    ) -> io::Result<DisputeOutcome> {
-        let Some(mut dispute) = self.read_row::<MatchedDispute>(Table::Matched, &id)? else {
-            return Ok(DisputeOutcome::NotFound);
-        };
-        match dispute.decision.cmp(&Some(decision)) {
-            std::cmp::Ordering::Less => {}
-            std::cmp::Ordering::Equal => return Ok(DisputeOutcome::Duplicate),
-            std::cmp::Ordering::Greater => return Ok(DisputeOutcome::Conflict),
-        }
-        let mut ended_suspensions = Vec::new();
-        for suspension in std::mem::take(&mut dispute.suspensions) {
-            ended_suspensions.extend(self.leave_suspension(NoticeId(id), &suspension.report_id)?);
-        }
-        match decision {
-            Decision::Suspend => {
-                let reports = self.list_disputed_reports(&dispute)?;
-                let is_unconfirmed = |(report, state): &(StoredReport, ReportState)| {
-                    *state == ReportState::Live && report.content.confirmed_at_ms >= unix_ms
-                };
-                if reports.iter().any(is_unconfirmed) {
-                    return Ok(DisputeOutcome::FutureConfirmation);
-                }
-                for (report, state) in reports {
-                    let suspension = self.suspend_report(NoticeId(id), &report, state, unix_ms)?;
-                    dispute.suspensions.extend(suspension);
-                }
-            }
-            Decision::Uphold => {}
-            Decision::Retract => {
-                for (report, _) in self.list_disputed_reports(&dispute)? {
-                    self.retract_report(&report.content.report_id)?;
-                }
-            }
-        }
-        // A retraction spares the reports that no longer name the token, so it lifts theirs too.
-        for suspension in ended_suspensions {
-            (dispute.suspensions).extend(self.lift_suspension(suspension)?);
-        }
-        dispute.is_reviewed |= unix_ms <= dispute.receipt.get_review_end_ms();
-        dispute.decision = Some(decision);
-        self.write_row(Table::Matched, &id, &dispute);
-        Ok(DisputeOutcome::Decided)
-    }
-
-    /// Returns the reports of `dispute` that still name its token.
-    fn list_disputed_reports(
-        &self,
-        dispute: &MatchedDispute,
-    ) -> io::Result<Vec<(StoredReport, ReportState)>> {
-        let mut reports = Vec::new();
-        for report_id in &dispute.report_ids {
-            let report = self.read_live_or_expired_report(report_id)?;
-            reports.extend(report.filter(|(report, _)| report.tokens.contains(&dispute.token)));
-        }
-        Ok(reports)
-    }
-
-    pub(super) fn read_live_or_expired_report(
-        &self,
-        report_id: &str,
-    ) -> io::Result<Option<(StoredReport, ReportState)>> {
-        let record = self.read_record(report_id)?;
-        Ok(record.and_then(|record| Some((record.report?.into_owned(), record.state))))
-    }
-
-    /// Adds `dispute_id` to the suspension of `report`, or starts one unless it has expired otherwise.
-    fn suspend_report(
-        &mut self,
-        dispute_id: NoticeId,
-        report: &StoredReport,
-        state: ReportState,
-        unix_ms: i64,
-    ) -> io::Result<Option<Suspension>> {
-        let content = &report.content;
-        let key = content.report_id.as_bytes();
-        let mut shared = match self.read_row::<SharedSuspension>(Table::Suspended, key)? {
-            Some(shared) if content.expires_at_ms == Some(shared.suspension.expires_at_ms) => {
-                shared
-            }
-            _ if state != ReportState::Live => return Ok(None),
-            _ => {
-                // The margin puts the expiry behind the leader's clock too.
-                let expires_at_ms = (unix_ms - CLOCK_TOLERANCE_MS).max(content.confirmed_at_ms + 1);
-                self.replace_expiry(report, state, Some(expires_at_ms))?;
-                SharedSuspension {
-                    suspension: Suspension {
-                        report_id: content.report_id.clone(),
-                        former_revision: content.revision,
-                        expires_at_ms,
-                        former_expires_at_ms: content.expires_at_ms,
-                    },
-                    dispute_ids: Vec::new(),
-                }
-            }
-        };
-        shared.dispute_ids.push(dispute_id);
-        self.write_row(Table::Suspended, key, &shared);
-        Ok(Some(shared.suspension))
-    }
-
-    /// Removes `dispute_id` from the suspension of `report_id`, and returns that if it was the last.
-    fn leave_suspension(
-        &mut self,
-        dispute_id: NoticeId,
-        report_id: &str,
-    ) -> io::Result<Option<Suspension>> {
-        let key = report_id.as_bytes();
-        let Some(mut shared) = self.read_row::<SharedSuspension>(Table::Suspended, key)? else {
-            return Ok(None);
-        };
-        shared.dispute_ids.retain(|id| *id != dispute_id);
-        if !shared.dispute_ids.is_empty() {
-            self.write_row(Table::Suspended, key, &shared);
-            return Ok(None);
-        }
-        (self.pending_rows).insert(Table::Suspended.create_key(key), None);
-        Ok(Some(shared.suspension))
-    }
-
-    /// Returns `None` if the report has another expiry by now.
-    fn lift_suspension(&mut self, mut suspension: Suspension) -> io::Result<Option<Suspension>> {
-        match self.read_live_or_expired_report(&suspension.report_id)? {
-            Some((report, state))
-                if report.content.expires_at_ms == Some(suspension.expires_at_ms) =>
-            {
-                self.replace_expiry(&report, state, suspension.former_expires_at_ms)?;
-                suspension.former_revision = report.content.revision;
-                Ok(Some(suspension))
-            }
-            _ => Ok(None),
-        }
-    }
-
-    pub(super) fn replace_expiry(
-        &mut self,
-        saved: &StoredReport,
-        state: ReportState,
-        expires_at_ms: Option<i64>,
-    ) -> io::Result<()> {
-        let mut amended = saved.clone();
-        amended.content.expires_at_ms = expires_at_ms;
-        amended.content.revision = MAX_REVISION.min(saved.content.revision + 1);
-        self.replace_report(saved, state, &amended)
-    }
 }
 
 impl State {
+    /// Passes the rows of `table` whose IDs are `prefix` and then a suffix that follows `after` to
+    /// `visit`, with that suffix, while it returns true. After a prefix, the suffixes must be UTF-8.
+    pub(crate) fn visit_dispute_rows<T: DeserializeOwned>(
+        &self,
+        table: Table,
+        prefix: &[u8],
+        after: &[u8],
+        mut visit: impl FnMut(&[u8], T) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let start = table.create_key(prefix);
+        let end = match prefix {
+            [] => vec![b'w', table as u8 + 1],
+            _ => [&start[..], &[0xff]].concat(),
+        };
+        let range = (
+            Bound::Excluded([&start, after].concat()),
+            Bound::Excluded(end),
+        );
+        for row in self.database.get_version()?.keyspaces[RECORDS].range(range) {
+            let (key, value) = row.into_inner().map_err(convert_error)?;
+            if !visit(&key[start.len()..], decode(&value)?)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the first `limit` rows of `table` whose IDs follow `after` and that pass `filter`, with their IDs.
     pub(crate) fn list_dispute_rows<T: DeserializeOwned>(
         &self,
@@ -467,19 +361,11 @@ impl State {
         limit: usize,
         filter: impl Fn(&T) -> bool,
     ) -> io::Result<Vec<(Vec<u8>, T)>> {
-        let range = (
-            Bound::Excluded(table.create_key(after)),
-            Bound::Excluded(vec![b'w', table as u8 + 1]),
-        );
-        let version = self.database.get_version()?;
-        let (mut rows, mut page) = (version.keyspaces[RECORDS].range(range), Vec::new());
-        while page.len() < limit
-            && let Some(row) = rows.next()
-        {
-            let (key, value) = row.into_inner().map_err(convert_error)?;
-            let value = Some(decode(&value)?).filter(&filter);
-            page.extend(value.map(|value| (key[2..].to_vec(), value)));
-        }
+        let mut page = Vec::new();
+        self.visit_dispute_rows(table, &[], after, |id, value| {
+            page.extend(filter(&value).then(|| (id.to_vec(), value)));
+            Ok(page.len() < limit)
+        })?;
         Ok(page)
     }
 }

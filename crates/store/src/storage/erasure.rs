@@ -9,7 +9,6 @@ use nilhaven_crypto::storage::SearchKey;
 use serde::{Deserialize, Serialize};
 
 use super::Storage;
-use super::disputes::{SharedSuspension, Table};
 use super::engine::convert_error;
 use super::report_age::AgeLimit;
 use super::schema::{
@@ -60,6 +59,9 @@ impl Transaction<'_> {
                 }) {
                     self.pending_rows.insert(key, None);
                 }
+                if let Some(report) = &record.report {
+                    self.update_links(report, false)?;
+                }
                 self.write_record(report_id, record, ReportState::Retracted)?;
                 RetractOutcome::Retracted
             }
@@ -90,7 +92,7 @@ impl Transaction<'_> {
                 state == ReportState::Expired
                     && report.content.revision == revision
                     && report.content.expires_at_ms == Some(expires_at_ms)
-                    && !self.is_report_suspended(report_id)?
+                    && !self.is_report_suspended(&report)?
             }
             // This may be a retry after a change of leader.
             tombstone => tombstone.is_some_and(|tombstone| tombstone.is_erased),
@@ -99,11 +101,6 @@ impl Transaction<'_> {
             true => self.retract_report(report_id).map(Outcome::Retract),
             false => Ok(Outcome::Applied(false)),
         }
-    }
-
-    fn is_report_suspended(&self, report_id: &str) -> io::Result<bool> {
-        let row = self.read_row::<SharedSuspension>(Table::Suspended, report_id.as_bytes())?;
-        Ok(row.is_some())
     }
 
     /// Records that the files hold content that the state does not.

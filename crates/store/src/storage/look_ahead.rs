@@ -174,7 +174,7 @@ impl Transaction<'_> {
             return self.set_scheduled(report, time_ms, is_added);
         }
         // Any other report is in every step of its tokens' timelines.
-        for token in report.list_distinct_tokens() {
+        for token in self.list_counted_tokens(report)? {
             if !self.get_timeline(token.to_hash()).is_empty() {
                 self.edit_schedule(token)?;
             }
@@ -189,7 +189,7 @@ impl Transaction<'_> {
         is_scheduled: bool,
     ) -> io::Result<()> {
         let features = report.to_features();
-        for token in report.list_distinct_tokens() {
+        for token in self.list_counted_tokens(report)? {
             let reports = self.edit_schedule(token)?;
             if is_scheduled {
                 reports.add_report(expires_at_ms, features);

@@ -50,6 +50,8 @@ impl Transaction<'_> {
         self.pending_rows.extend(
             list_search_keys(&self.state.search_key, &report).map(|key| (key, Some(Vec::new()))),
         );
+        self.update_links(saved, false)?;
+        self.update_links(&report, true)?;
         let service_levels = match state {
             ReportState::Live => self.read_inherited_levels(saved, &report)?,
             _ => Vec::new(),

@@ -47,7 +47,7 @@ use super::report_age::AgeLimit;
 use super::service_levels::{QueueProgress, ServiceProgress};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{LogId, LogPosition, StoredMembership};
-use crate::report::{ReportRecord, ReportState, ReportWithoutId, StoredReport};
+use crate::report::{ReportState, ReportWithoutId, StoredReport};
 
 pub(super) const SHARD_PREFIX: u8 = b'b';
 pub(super) const LEVEL_CHANGE_PREFIX: u8 = b'c';
@@ -147,14 +147,6 @@ impl Record<'_> {
             state: ReportState::Retracted,
             is_erased,
             report: None,
-        }
-    }
-
-    pub(super) fn into_report_record(self, report_id: String) -> ReportRecord {
-        ReportRecord {
-            report_id,
-            report: self.report.map(Cow::into_owned),
-            state: self.state,
         }
     }
 }

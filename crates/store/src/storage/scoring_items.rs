@@ -192,14 +192,17 @@ impl State {
             let record = self
                 .read_report(report_id)?
                 .filter(|record| record.state == ReportState::Live);
-            let report = record.and_then(|record| record.report);
-            let Some(report) = report.filter(|report| report.content.level.is_none()) else {
+            let report = record.and_then(|record| Some((record.report?, record.suspended_tokens)));
+            let Some((report, suspended_tokens)) =
+                report.filter(|(report, _)| report.content.level.is_none())
+            else {
                 continue;
             };
-            report_count += 1;
+            let mut is_counted = false;
             let StoredReport { content, tokens } = &report;
             for (index, (identifier, token)) in content.identifiers.iter().zip(tokens).enumerate() {
-                if self.hash_identifier(identifier) == hash {
+                if self.hash_identifier(identifier) == hash && !suspended_tokens.contains(token) {
+                    is_counted = true;
                     let (_, report_ids, reported_values) = (identifiers.entry(*token))
                         .or_insert_with(|| (identifier.clone(), Vec::new(), BTreeMap::new()));
                     report_ids.push(content.report_id.clone());
@@ -208,6 +211,7 @@ impl State {
                         .or_insert_with(|| content.identifiers[reported_index].value().to_owned());
                 }
             }
+            report_count += usize::from(is_counted || suspended_tokens.is_empty());
         }
         let items = identifiers.into_iter().filter_map(
             |(token, (identifier, mut report_ids, reported_values))| {

@@ -4,6 +4,7 @@
 //! stores its index changes in the `changes` keyspace, atomically. A restart loads the last index
 //! checkpoint and replays the changes after it, so the index always matches the records.
 
+use std::borrow::Cow;
 use std::io;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,7 @@ use nilhaven_crypto::Token;
 use nilhaven_crypto::storage::{SearchKey, StorageKeys};
 use nilhaven_index::{Features, Index, IndexError};
 use openraft::LogIdOptionExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
 use super::batch_sequence::SEQUENCE_PREFIX;
@@ -122,6 +123,8 @@ pub(crate) struct State {
     pub(super) has_intraday_backlog: AtomicBool,
     /// A copy of the row `API_TOKENS_KEY`.
     pub api_tokens: ArcSwap<TokenTable>,
+    /// Includes every token with [links](super::dispute_links), so that other reports need no read of them.
+    pub(super) disputed_tokens: RwLock<foldhash::HashSet<Token>>,
     /// A copy of the row `ERASURE_KEY`.
     pub erasure: Mutex<Erasure>,
     /// No entry after this log index has created or retracted a report.
@@ -226,6 +229,7 @@ impl State {
                     .read_value(RECORDS, API_TOKENS_KEY)?
                     .unwrap_or_default(),
             ),
+            disputed_tokens: RwLock::default(),
             erasure: Mutex::default(),
             last_write_index: AtomicU64::default(),
             last_sweep_request_index: AtomicU64::default(),
@@ -248,6 +252,7 @@ impl State {
         state.update_activation_deadline(&progress, true);
         (state.last_write_index).store(progress.get_position().index, Ordering::Release);
         state.load_timelines()?;
+        state.load_disputed_tokens()?;
         state.set_next_expiry(&progress);
         let shards = Shards::load(&state)?;
         state.update_rules(&progress, &shards);
@@ -428,7 +433,20 @@ impl State {
 
     pub(crate) fn read_report(&self, report_id: String) -> io::Result<Option<ReportRecord>> {
         let record = self.read_record(&report_id)?;
-        Ok(record.map(|record| record.into_report_record(report_id)))
+        (record.map(|record| self.convert_record(record, report_id))).transpose()
+    }
+
+    fn convert_record(&self, record: Record, report_id: String) -> io::Result<ReportRecord> {
+        let suspended_tokens = match &record.report {
+            Some(report) => self.list_suspended_tokens(report)?,
+            None => Vec::new(),
+        };
+        Ok(ReportRecord {
+            report_id,
+            report: record.report.map(Cow::into_owned),
+            state: record.state,
+            suspended_tokens,
+        })
     }
 
     /// Reads up to `limit` records in ID order. A page also ends once it has `max_bytes`.
@@ -447,7 +465,7 @@ impl State {
         for row in version.keyspaces[RECORDS].range(range).take(limit) {
             let (key, value) = row.into_inner().map_err(convert_error)?;
             let report_id = parse_report_id(&key[1..])?;
-            page.push(Record::decode(&value, &report_id)?.into_report_record(report_id));
+            page.push(self.convert_record(Record::decode(&value, &report_id)?, report_id)?);
             page_bytes += value.len();
             if page_bytes >= max_bytes {
                 break;

@@ -370,6 +370,7 @@ impl<'a> Transaction<'a> {
             is_erased: false,
         };
         self.write_record(&report.content.report_id, record, initial_state)?;
+        self.update_links(report, true)?;
         Ok(SaveOutcome::Created)
     }
 
@@ -424,16 +425,22 @@ impl<'a> Transaction<'a> {
 
     /// Makes `report` start or stop counting.
     pub(super) fn count_report(&mut self, report: &StoredReport, is_added: bool) -> io::Result<()> {
+        self.count_tokens(report, is_added)?;
+        let count = &mut self.progress.live_report_count;
+        *count = count.saturating_add_signed(if is_added { 1 } else { -1 });
+        Ok(())
+    }
+
+    /// Adds `report` to each of its tokens that is not suspended, or removes it.
+    pub(super) fn count_tokens(&mut self, report: &StoredReport, is_added: bool) -> io::Result<()> {
         let features = report.to_features();
-        for token in report.list_distinct_tokens() {
+        for token in self.list_counted_tokens(report)? {
             self.update_tally(token, &features, is_added)?;
         }
         self.update_schedules(report, is_added)?;
         if report.content.level.is_none() {
             self.mark_unscored(report, is_added)?;
         }
-        let count = &mut self.progress.live_report_count;
-        *count = count.saturating_add_signed(if is_added { 1 } else { -1 });
         Ok(())
     }
 

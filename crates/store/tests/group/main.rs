@@ -5,6 +5,7 @@ mod attestation;
 mod changes;
 mod clock_errors;
 mod coming_days;
+mod disputes;
 mod erasure;
 mod handover;
 mod harness;

@@ -88,6 +88,6 @@ fn compare_report(body: &[u8], expected: &ReportRequest) -> ReadBack {
     {
         Some(ReportState::Live) => ReadBack::Live,
         Some(ReportState::Retracted) => ReadBack::Retracted,
-        Some(ReportState::Expired) | None => ReadBack::Altered,
+        Some(ReportState::Expired | ReportState::Suspended) | None => ReadBack::Altered,
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use nilhaven_api::DisputeState;
+use nilhaven_crypto::Token;
 use nilhaven_disputes::{
     Cursor, MAX_LIST_LENGTH, Notice, NoticeId, OfferResult, Reply, Request, Vote, open_count,
 };
@@ -65,11 +66,17 @@ impl Node {
         }
     }
 
+    async fn resolve_while_leading(&self) -> Result<(), StoreError> {
+        while self.store.resolve_disputes().await? && self.store.get_status().role == Role::Leader {
+        }
+        Ok(())
+    }
+
     async fn maintain_repeatedly(self: Arc<Self>) {
         let mut cleaned_at = Instant::now();
         loop {
             self.wait_for_next_round().await;
-            let mut result = self.store.resolve_disputes().await;
+            let mut result = self.resolve_while_leading().await;
             if cleaned_at.elapsed() >= CLEANUP_INTERVAL
                 && let Ok(proven_ms) = self.agreed_clock.read_proven_unix_ms().await
             {
@@ -186,14 +193,10 @@ impl Node {
             let (mut receipts, tokens): (Vec<_>, Vec<_>) = (receipts.into_values().zip(saved))
                 .filter_map(|(receipt, saved)| saved.is_none().then_some(receipt))
                 .unzip();
-            let mut levels = vec![0; tokens.len()];
-            (self
-                .store
-                .look_up_levels(unix_ms as u64, &tokens, &mut levels))
-            .or(Err(StoreError::UnknownLevels))?;
-            (receipts.iter_mut().zip(levels))
-                .for_each(|(receipt, level)| receipt.is_flagged = level > 0);
             if !receipts.is_empty() {
+                let flags = self.find_flags(unix_ms, &tokens).await?;
+                (receipts.iter_mut().zip(flags))
+                    .for_each(|(receipt, is_flagged)| receipt.is_flagged = is_flagged);
                 (self
                     .store
                     .save_receipts(receipts.into_iter().zip(tokens).collect()))
@@ -207,6 +210,20 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Returns for each of `tokens` whether the member flags it, or would without a suspension.
+    async fn find_flags(&self, unix_ms: i64, tokens: &[Token]) -> Result<Vec<bool>, StoreError> {
+        // A suspension may start or end between two of these reads.
+        let earlier = self.store.find_suspended_flags(tokens.to_vec()).await?;
+        let mut levels = vec![0; tokens.len()];
+        (self
+            .store
+            .look_up_levels(unix_ms as u64, tokens, &mut levels))
+        .or(Err(StoreError::UnknownLevels))?;
+        let later = self.store.find_suspended_flags(tokens.to_vec()).await?;
+        let is_flagged = |index: usize| earlier[index] || levels[index] > 0 || later[index];
+        Ok((0..tokens.len()).map(is_flagged).collect())
     }
 
     /// Freezes the due ballots that `replies` ask for, and queues their votes for the next round.

@@ -33,10 +33,11 @@ fn convert_outcome(outcome: Result<DisputeOutcome, StoreError>) -> Result<bool, 
     match outcome.map_err(convert_write_error)? {
         DisputeOutcome::Applied | DisputeOutcome::Decided => Ok(true),
         DisputeOutcome::Duplicate => Ok(false),
-        DisputeOutcome::Conflict => Err(DisputeError::Conflict),
+        DisputeOutcome::Conflict | DisputeOutcome::FutureConfirmation => {
+            Err(DisputeError::Conflict)
+        }
         DisputeOutcome::LimitReached => Err(DisputeError::LimitReached),
         DisputeOutcome::NotFound => Err(DisputeError::NotFound),
-        DisputeOutcome::FutureConfirmation => Err(DisputeError::FutureConfirmation),
     }
 }
 
@@ -80,15 +81,17 @@ impl Node {
         &self,
         dispute: MatchedDispute,
     ) -> Result<IncomingDispute, StoreError> {
-        let identifier = self.store.find_disputed_identifier(&dispute).await?;
+        let reports = self.store.read_disputed_reports(dispute.clone()).await?;
         Ok(IncomingDispute {
-            id: dispute.receipt.notice.compute_id().to_string(),
-            identifier: identifier.map(|identifier| {
+            id: dispute.compute_id().to_string(),
+            identifier: reports.identifier.map(|identifier| {
                 Identifier::new(identifier.identifier_type(), identifier.value())
             }),
             received_at: convert_time(dispute.receipt.received_at_ms),
             review_ends_at: convert_time(dispute.receipt.get_review_end_ms()),
-            report_ids: dispute.report_ids,
+            report_ids: reports.report_ids,
+            report_count: reports.report_count,
+            later_report_ids: reports.later_report_ids,
             decision: dispute.decision,
         })
     }

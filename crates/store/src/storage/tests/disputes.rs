@@ -1,37 +1,43 @@
 //! The rows of disputes, and what decisions do to reports.
 
-use nilhaven_api::limits::MAX_DISPUTES_PER_DAY;
-use nilhaven_api::{Decision, DisputeCount};
+use std::sync::Arc;
+
+use nilhaven_api::Decision;
+use nilhaven_api::limits::{MAX_DISPUTED_REPORTS, MAX_DISPUTES_PER_DAY};
 use nilhaven_crypto::Token;
 use nilhaven_crypto::sealing::SealingKey;
 use nilhaven_crypto::sharing::Nonce;
 use nilhaven_disputes::{Ballot, NoticeId, Offer};
 use nilhaven_manifest::MemberId;
+use nilhaven_scoring::ScorerSettings;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 use super::open_storage;
-use crate::codec::{decode, encode};
 use crate::config::StoreOptions;
 use crate::raft_types::{Operation, Outcome};
-use crate::report::ReportState;
+use crate::report::{ReportRecord, ReportState};
 use crate::storage::Storage;
+use crate::storage::dispute_decisions::{DisputedReports, MatchedDispute};
+use crate::storage::dispute_links::SearchProgress;
 use crate::storage::disputes::DisputeOutcome::{self, *};
-use crate::storage::disputes::{DisputeChange, MatchedDispute, OwnDispute, Receipt, Table};
+use crate::storage::disputes::{DisputeChange, OwnDispute, Receipt, Table};
+use crate::storage::report_age::MaxReportAge;
 use crate::storage::schema::Progress;
+use crate::storage::state::State;
 use crate::storage::transaction::Transaction;
 use crate::test_data::{create_entry, create_report};
 
 pub(super) const NOW_MS: i64 = 1_800_000_000_000;
-const DAY_MS: i64 = 86_400_000;
+pub(super) const DAY_MS: i64 = 86_400_000;
 const PERIOD_MS: i64 = 60_000;
-const TOKEN: Token = Token([1; 16]);
+pub(super) const TOKEN: Token = Token([1; 16]);
 /// The expiry time of [`create_report`].
-const EXPIRY_MS: Option<i64> = Some(4_000_000_000_000);
+pub(super) const EXPIRY_MS: Option<i64> = Some(4_000_000_000_000);
 
-fn create_dispute(number: u32, opened_at_ms: i64) -> OwnDispute {
+pub(super) fn create_dispute(number: u32, opened_at_ms: i64) -> OwnDispute {
     let rng = &mut StdRng::seed_from_u64(number.into());
     let version = (1, &SealingKey::generate(rng));
     let (opened_at_s, period_s) = ((opened_at_ms / 1000) as u32, PERIOD_MS as u32 / 1000);
@@ -41,6 +47,23 @@ fn create_dispute(number: u32, opened_at_ms: i64) -> OwnDispute {
         offer: Offer::new(MemberId(0), &TOKEN, version, opened_at_s, period_s, rng),
         count: None,
     }
+}
+
+/// Returns the receipt of a dispute that finds its token flagged.
+pub(super) fn create_receipt(number: u32) -> Receipt {
+    Receipt {
+        notice: create_dispute(number, NOW_MS).offer.notice,
+        received_at_ms: NOW_MS,
+        is_flagged: true,
+        may_vote: true,
+        ballot: None,
+    }
+}
+
+pub(super) fn create_amendment(report_id: &str, token_numbers: &[u8], revision: u64) -> Operation {
+    let mut report = create_report(report_id, token_numbers);
+    report.content.revision = revision;
+    Operation::Amend(report)
 }
 
 pub(super) struct Machine {
@@ -64,15 +87,26 @@ impl Machine {
     }
 
     pub(super) fn apply_operation(&mut self, operation: Operation) -> Outcome {
-        let state = self.storage.machine.get_current().state;
-        let mut transaction = Transaction::new(&state, self.progress.clone()).unwrap();
-        let entry = create_entry(self.log_index, Some(NOW_MS), vec![operation]);
-        let outcomes = transaction.apply_entry(&entry).unwrap();
-        (self.progress, self.log_index) = (transaction.commit().unwrap(), self.log_index + 1);
-        outcomes[0]
+        self.apply_operations(vec![operation])[0]
     }
 
-    fn apply_change(&mut self, change: DisputeChange) -> DisputeOutcome {
+    /// Saves reports on [`TOKEN`] whose IDs are a number and `suffix`.
+    pub(super) fn save_numbered_reports(&mut self, count: usize, suffix: &str) {
+        let create_save =
+            |number| Operation::Save(create_report(&format!("{number:04}{suffix}"), &[1]));
+        self.apply_operations((0..count).map(create_save).collect());
+    }
+
+    pub(super) fn apply_operations(&mut self, operations: Vec<Operation>) -> Vec<Outcome> {
+        let state = self.storage.machine.get_current().state;
+        let mut transaction = Transaction::new(&state, self.progress.clone()).unwrap();
+        let entry = create_entry(self.log_index, Some(NOW_MS), operations);
+        let outcomes = transaction.apply_entry(&entry).unwrap();
+        (self.progress, self.log_index) = (transaction.commit().unwrap(), self.log_index + 1);
+        outcomes
+    }
+
+    pub(super) fn apply_change(&mut self, change: DisputeChange) -> DisputeOutcome {
         match self.apply_operation(Operation::Dispute(Box::new(change))) {
             Outcome::Dispute(outcome) => outcome,
             other => panic!("unexpected outcome {other:?}"),
@@ -83,17 +117,57 @@ impl Machine {
     pub(super) fn receive_dispute(&mut self, number: u32) -> NoticeId {
         self.apply_operation(Operation::Save(create_report("a", &[1, 2])));
         self.apply_operation(Operation::Save(create_report("b", &[1])));
-        let receipt = Receipt {
-            notice: create_dispute(number, NOW_MS).offer.notice,
-            received_at_ms: NOW_MS,
-            is_flagged: true,
-            may_vote: true,
-            ballot: None,
-        };
+        self.match_dispute(number, TOKEN)
+    }
+
+    /// Receives a dispute about `token`, and finishes its search.
+    pub(super) fn match_dispute(&mut self, number: u32, token: Token) -> NoticeId {
+        let receipt = create_receipt(number);
         let id = receipt.notice.compute_id();
-        self.apply_change(DisputeChange::Receive(vec![(receipt, TOKEN)]));
-        self.apply_change(DisputeChange::Resolve(id, vec!["a".into(), "b".into()]));
+        self.apply_change(DisputeChange::Receive(vec![(receipt, token)]));
+        self.apply_change(DisputeChange::Match(vec![id]));
+        let report_ids = self
+            .list_records()
+            .into_iter()
+            .map(|record| record.report_id);
+        self.apply_change(DisputeChange::Search {
+            links: vec![(token, report_ids.collect())],
+            advanced_tokens: vec![token],
+            progress: SearchProgress::Finished,
+        });
         id
+    }
+
+    pub(super) fn get_state(&self) -> Arc<State> {
+        self.storage.machine.get_current().state
+    }
+
+    pub(super) fn list_records(&self) -> Vec<ReportRecord> {
+        (self.get_state().read_reports(None, usize::MAX, usize::MAX)).unwrap()
+    }
+
+    pub(super) fn read_disputed_reports(&self, id: NoticeId) -> DisputedReports {
+        let dispute = self.read_row(Table::Matched, &id.0);
+        self.get_state().read_disputed_reports(&dispute).unwrap()
+    }
+
+    pub(super) fn read_first_step(
+        &self,
+        id: NoticeId,
+        decision: Decision,
+        unix_ms: i64,
+    ) -> DisputeChange {
+        let dispute: MatchedDispute = self.read_row(Table::Matched, &id.0);
+        let step = self
+            .get_state()
+            .read_decision_step(dispute, (decision, unix_ms), String::new());
+        DisputeChange::Decide(step.unwrap())
+    }
+
+    pub(super) fn finish_decision(&mut self, id: NoticeId) {
+        while let Some(step) = self.get_state().read_next_step(id, "").unwrap() {
+            self.apply_change(step);
+        }
     }
 
     pub(super) fn decide_dispute(
@@ -102,21 +176,19 @@ impl Machine {
         decision: Decision,
         unix_ms: i64,
     ) -> DisputeOutcome {
-        self.apply_change(DisputeChange::Decide {
-            id,
-            decision,
-            unix_ms,
-        })
+        let outcome = self.apply_change(self.read_first_step(id, decision, unix_ms));
+        self.finish_decision(id);
+        outcome
     }
 
-    fn freeze_ballot(&mut self, id: NoticeId, nonce_byte: u8) -> Ballot {
+    pub(super) fn freeze_ballot(&mut self, id: NoticeId, nonce_byte: u8) -> Ballot {
         self.apply_change(DisputeChange::Freeze(vec![id], Nonce([nonce_byte; 8])));
         self.read_row::<Receipt>(Table::Receipt, &id.0)
             .ballot
             .unwrap()
     }
 
-    fn read_row<T: DeserializeOwned>(&self, table: Table, id: &[u8]) -> T {
+    pub(super) fn read_row<T: DeserializeOwned>(&self, table: Table, id: &[u8]) -> T {
         let state = self.storage.machine.get_current().state;
         state.read_value(&table.create_key(id)).unwrap().unwrap()
     }
@@ -133,14 +205,12 @@ impl Machine {
         )
     }
 
-    fn is_flagged(&self) -> bool {
-        self.storage
-            .machine
-            .get_current()
-            .state
-            .index
-            .get(&TOKEN)
-            .is_some()
+    /// Returns the number of reports that count for the tokens 1 and 2.
+    pub(super) fn count_flags(&self) -> [u8; 2] {
+        let state = self.get_state();
+        [1, 2].map(|number| {
+            (state.index.get(&Token([number; 16]))).map_or(0, |entry| entry.report_count())
+        })
     }
 
     fn list_outdated_tables(&self, unix_ms: i64) -> Vec<Table> {
@@ -172,21 +242,22 @@ async fn daily_limit_spares_retries_and_ends_at_midnight() {
 }
 
 #[tokio::test]
-async fn upholding_ends_a_suspension_but_keeps_an_expiry_that_was_amended_since() {
+async fn suspension_changes_no_record_and_only_the_disputed_token() {
     let mut machine = Machine::new().await;
     let id = machine.receive_dispute(0);
-    assert_eq!(
-        machine.decide_dispute(id, Decision::Suspend, NOW_MS),
-        Decided
-    );
-    assert_eq!(
-        machine.decide_dispute(id, Decision::Suspend, NOW_MS),
-        Duplicate
-    );
-    assert!(!machine.is_flagged());
-    let mut amended = create_report("b", &[1]);
-    (amended.content.revision, amended.content.expires_at_ms) = (3, Some(NOW_MS - 5));
-    machine.apply_operation(Operation::Amend(amended));
+    let mut expected = machine.list_records();
+    for outcome in [Decided, Duplicate] {
+        assert_eq!(
+            machine.decide_dispute(id, Decision::Suspend, NOW_MS),
+            outcome
+        );
+    }
+    assert_eq!(machine.count_flags(), [0, 1]);
+    (expected.iter_mut()).for_each(|record| record.suspended_tokens.push(TOKEN));
+    assert_eq!(machine.list_records(), expected);
+    let has_suspended_flag =
+        |machine: &Machine| machine.get_state().has_suspended_flag(TOKEN).unwrap();
+    assert!(has_suspended_flag(&machine));
 
     assert_eq!(
         machine.decide_dispute(id, Decision::Uphold, NOW_MS),
@@ -196,61 +267,207 @@ async fn upholding_ends_a_suspension_but_keeps_an_expiry_that_was_amended_since(
         machine.decide_dispute(id, Decision::Suspend, NOW_MS),
         Conflict
     );
-    assert!(machine.is_flagged());
-    assert_eq!(machine.read_report("a"), (ReportState::Live, EXPIRY_MS));
-    assert_eq!(
-        machine.read_report("b"),
-        (ReportState::Expired, Some(NOW_MS - 5))
-    );
+    assert_eq!(machine.count_flags(), [2, 1]);
+    (expected.iter_mut()).for_each(|record| record.suspended_tokens.clear());
+    assert_eq!(machine.list_records(), expected);
+    assert!(!has_suspended_flag(&machine));
 }
 
 #[tokio::test]
-async fn retraction_ends_the_suspension_of_a_report_that_it_spares() {
+async fn no_amendment_ends_a_suspension_or_outlasts_it() {
     let mut machine = Machine::new().await;
     let id = machine.receive_dispute(0);
     machine.decide_dispute(id, Decision::Suspend, NOW_MS);
-    let mut amended = create_report("a", &[2]);
-    (amended.content.revision, amended.content.expires_at_ms) = (3, machine.read_report("a").1);
-    machine.apply_operation(Operation::Amend(amended));
+    let mut expired = create_report("a", &[1, 2]);
+    (expired.content.revision, expired.content.expires_at_ms) = (4, Some(NOW_MS - 5));
+    for (amendment, expected) in [
+        (create_amendment("a", &[1, 2], 2), [0, 1]),
+        (create_amendment("a", &[2], 3), [0, 1]),
+        (Operation::Amend(expired), [0, 0]),
+        (create_amendment("a", &[2, 1, 1], 5), [0, 1]),
+    ] {
+        machine.apply_operation(amendment);
+        assert_eq!(machine.count_flags(), expected);
+    }
+    machine.decide_dispute(id, Decision::Uphold, NOW_MS);
+    assert_eq!(machine.count_flags(), [2, 1]);
+}
 
-    machine.decide_dispute(id, Decision::Retract, NOW_MS);
-    assert_eq!(machine.read_report("a"), (ReportState::Live, EXPIRY_MS));
-    assert_eq!(machine.read_report("b"), (ReportState::Retracted, None));
+#[tokio::test]
+async fn higher_maximum_age_does_not_revive_a_suspended_token() {
+    let mut machine = Machine::new().await;
+    let id = machine.receive_dispute(0);
+    let set_age = |machine: &mut Machine, manifest_version, days| {
+        machine.apply_operation(Operation::ApplyReportAge(MaxReportAge {
+            manifest_version,
+            days,
+        }));
+        machine.count_flags()
+    };
+    assert_eq!(set_age(&mut machine, 1, Some(1)), [0, 0]);
+    machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+    assert_eq!(set_age(&mut machine, 2, None), [0, 1]);
+    machine.decide_dispute(id, Decision::Uphold, NOW_MS);
+    assert_eq!(machine.count_flags(), [2, 1]);
+}
+
+#[tokio::test]
+async fn suspended_token_leaves_and_enters_the_schedule_of_a_coming_expiry() {
+    let mut machine = Machine::new().await;
+    machine.apply_operation(Operation::StartLookAhead);
+    let mut report = create_report("a", &[1, 2]);
+    // A future confirmation does not prevent the suspension.
+    (report.content.confirmed_at_ms, report.content.expires_at_ms) =
+        (NOW_MS + 1, Some(NOW_MS + DAY_MS));
+    machine.apply_operation(Operation::Save(report));
+    let id = machine.match_dispute(0, TOKEN);
+    for (decision, expected) in [
+        (Decision::Suspend, [false, true]),
+        (Decision::Uphold, [true, true]),
+    ] {
+        machine.decide_dispute(id, decision, NOW_MS);
+        let state = machine.get_state();
+        let has_timeline = |number| {
+            !state
+                .timelines
+                .get(Token([number; 16]).to_hash())
+                .is_empty()
+        };
+        assert_eq!([1, 2].map(has_timeline), expected);
+        assert_eq!(machine.count_flags(), expected.map(u8::from));
+    }
+}
+
+#[tokio::test]
+async fn upheld_token_has_the_last_level_of_the_scoring_service() {
+    let mut machine = Machine::new().await;
+    machine.apply_operation(Operation::SetScorer(ScorerSettings::ServiceWithFloor));
+    let id = machine.receive_dispute(0);
+    let hash = crate::test_data::hash_identifier(&create_report("b", &[1]).content.identifiers[0]);
+    machine.apply_operation(Operation::RestoreServiceLevel {
+        report_id: "b".into(),
+        hash,
+        level: 4,
+    });
+    machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+    assert!(
+        machine
+            .get_state()
+            .read_scoring_batch(&[hash], true)
+            .unwrap()
+            .items
+            .is_empty()
+    );
+    machine.decide_dispute(id, Decision::Uphold, NOW_MS);
+    let level = machine
+        .get_state()
+        .index
+        .get(&TOKEN)
+        .unwrap()
+        .service_level();
+    assert_eq!(ScorerSettings::get_last_answer(level), Some(4));
+}
+
+#[tokio::test]
+async fn token_stays_suspended_until_its_last_dispute_is_upheld() {
+    for order in [[0, 1], [1, 0]] {
+        let mut machine = Machine::new().await;
+        let ids = [1, 2].map(|number| machine.receive_dispute(number));
+        for id in ids {
+            machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+        }
+        for (index, expected) in order.into_iter().zip([[0, 1], [2, 1]]) {
+            machine.decide_dispute(ids[index], Decision::Uphold, NOW_MS);
+            assert_eq!(machine.count_flags(), expected);
+        }
+    }
 }
 
 #[tokio::test]
 async fn retraction_spares_a_report_that_no_longer_names_the_token() {
     let mut machine = Machine::new().await;
     let id = machine.receive_dispute(0);
-    let mut amended = create_report("a", &[2]);
-    amended.content.revision = 2;
-    machine.apply_operation(Operation::Amend(amended));
+    machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+    let step = machine.read_first_step(id, Decision::Retract, NOW_MS);
+    machine.apply_operation(create_amendment("a", &[2], 2));
+    assert_eq!(machine.apply_change(step.clone()), Decided);
+    assert_eq!(machine.read_report("b"), (ReportState::Retracted, None));
+
+    // Neither the suspension nor a late retry affects the report when it names the token again.
+    machine.apply_operation(create_amendment("a", &[1, 2], 3));
+    assert_eq!(machine.apply_change(step), Duplicate);
     assert_eq!(
         machine.decide_dispute(id, Decision::Retract, NOW_MS),
-        Decided
+        Duplicate
     );
-    assert_eq!(machine.read_report("a"), (ReportState::Live, EXPIRY_MS));
-    assert_eq!(machine.read_report("b"), (ReportState::Retracted, None));
+    assert_eq!(machine.count_flags(), [1, 1]);
+    let reports = machine.read_disputed_reports(id);
+    assert_eq!(
+        [reports.report_ids, reports.later_report_ids],
+        [["b"], ["a"]]
+    );
 }
 
 #[tokio::test]
-async fn suspension_changes_nothing_if_a_confirmation_is_in_the_future() {
+async fn decision_applies_to_reports_before_it_and_names_those_after_it() {
     let mut machine = Machine::new().await;
     let id = machine.receive_dispute(0);
-    let mut amended = create_report("b", &[1]);
-    (amended.content.revision, amended.content.confirmed_at_ms) = (2, NOW_MS + 1000);
-    machine.apply_operation(Operation::Amend(amended));
+    machine.apply_operation(Operation::Save(create_report("c", &[1])));
+    machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+    assert_eq!(machine.count_flags(), [0, 1]);
+    machine.apply_operation(Operation::Save(create_report("d", &[1])));
+    machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+    assert_eq!(machine.count_flags(), [1, 1]);
+    let reports = machine.read_disputed_reports(id);
+    assert_eq!(reports.report_ids, ["a", "b", "c"]);
+    assert_eq!(reports.later_report_ids, ["d"]);
+}
+
+#[tokio::test]
+async fn uphold_also_ends_a_suspension_that_follows_its_read() {
+    let mut machine = Machine::new().await;
+    let id = machine.receive_dispute(0);
+    let step = machine.read_first_step(id, Decision::Uphold, NOW_MS);
+    machine.decide_dispute(id, Decision::Suspend, NOW_MS);
+    machine.apply_change(step);
+    machine.finish_decision(id);
+    assert_eq!(machine.count_flags(), [2, 1]);
+}
+
+#[tokio::test]
+async fn decision_on_many_reports_takes_several_steps() {
+    const REPORT_COUNT: usize = 2 * MAX_DISPUTED_REPORTS + 1;
+    let mut machine = Machine::new().await;
+    let id = machine.match_dispute(0, TOKEN);
+    machine.save_numbered_reports(REPORT_COUNT, "");
+    for decision in Decision::ALL {
+        let step = machine.read_first_step(id, decision, NOW_MS);
+        assert_eq!(machine.apply_change(step.clone()), Decided);
+        assert_eq!(machine.apply_change(step), Duplicate);
+        assert!(
+            machine
+                .read_row::<MatchedDispute>(Table::Matched, &id.0)
+                .is_unfinished()
+        );
+        machine.finish_decision(id);
+        assert_eq!(machine.count_flags()[0] > 0, decision == Decision::Uphold);
+        let reports = machine.read_disputed_reports(id);
+        assert_eq!(reports.report_ids.len(), MAX_DISPUTED_REPORTS);
+        assert_eq!(reports.report_count, REPORT_COUNT as u64);
+    }
+    assert_eq!(machine.progress.live_report_count, 0);
+}
+
+#[tokio::test]
+async fn step_of_a_write_copy_has_its_effect_without_the_dispute() {
+    let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
+    let id = source.receive_dispute(0);
+    restored.apply_operation(Operation::Save(create_report("b", &[1])));
     assert_eq!(
-        machine.decide_dispute(id, Decision::Suspend, NOW_MS),
-        FutureConfirmation
+        restored.apply_change(source.read_first_step(id, Decision::Retract, NOW_MS)),
+        Decided
     );
-    assert_eq!(machine.read_report("a"), (ReportState::Live, EXPIRY_MS));
-    assert_eq!(
-        machine
-            .read_row::<MatchedDispute>(Table::Matched, &id.0)
-            .decision,
-        None
-    );
+    assert_eq!(restored.read_report("b"), (ReportState::Retracted, None));
 }
 
 #[tokio::test]
@@ -294,158 +511,11 @@ async fn rows_become_outdated_except_for_a_pending_dispute() {
         .unwrap();
     assert_eq!(rows.len(), 3);
     machine.apply_change(DisputeChange::Delete(rows));
+    for expected in [&[Table::Link; 2][..], &[Table::Token]] {
+        assert_eq!(machine.list_outdated_tables(late_ms), expected);
+        let rows = machine.get_state().list_outdated_rows(late_ms).unwrap();
+        machine.apply_change(DisputeChange::Delete(rows));
+    }
+    assert_eq!(machine.count_flags(), [2, 1]);
     assert_eq!(machine.list_outdated_tables(late_ms), []);
-}
-
-/// The fixture has a line with operations, and then one for each kind of row that they leave.
-#[tokio::test]
-async fn dispute_operations_and_rows_match_the_version_4_fixture() {
-    let lines = include_str!("../../../tests/fixtures/disputes-v4.hex").lines();
-    let lines = Vec::from_iter(lines.map(|line| hex::decode(line).unwrap()));
-    let changes: Vec<DisputeChange> = decode(&lines[0]).unwrap();
-    assert_eq!(encode(&changes), lines[0]);
-    let mut machine = Machine::new().await;
-    machine.apply_operation(Operation::Save(create_report("a", &[1])));
-    for change in changes {
-        machine.apply_change(change);
-    }
-    let own: OwnDispute = machine.read_row(Table::Own, b"complaint-0");
-    let id = own.offer.notice.compute_id();
-    let receipt: Receipt = machine.read_row(Table::Receipt, &id.0);
-    let matched: MatchedDispute = machine.read_row(Table::Matched, &id.0);
-    assert_eq!(
-        [encode(&own), encode(&receipt), encode(&matched)],
-        lines[1..]
-    );
-    let expected_count = DisputeCount {
-        flagged_by: 3,
-        reviewed_by: 2,
-    };
-    assert_eq!(own.count, Some(expected_count));
-    assert!(receipt.ballot.unwrap().is_reviewed);
-    assert_eq!(matched.decision, Some(Decision::Suspend));
-}
-
-#[tokio::test]
-async fn report_stays_suspended_until_its_last_dispute_is_upheld() {
-    for order in [[0, 1], [1, 0]] {
-        let mut machine = Machine::new().await;
-        let ids = [1, 2].map(|number| machine.receive_dispute(number));
-        for id in ids {
-            machine.decide_dispute(id, Decision::Suspend, NOW_MS);
-        }
-        machine.decide_dispute(ids[order[0]], Decision::Uphold, NOW_MS);
-        assert!(
-            machine
-                .read_report("a")
-                .1
-                .is_some_and(|expiry_ms| expiry_ms < NOW_MS)
-        );
-        machine.decide_dispute(ids[order[1]], Decision::Uphold, NOW_MS);
-        assert_eq!(machine.read_report("a").1, EXPIRY_MS);
-    }
-}
-
-impl Machine {
-    fn back_up_reports(&self) -> Vec<Operation> {
-        let state = self.storage.machine.get_current().state;
-        let records = state.read_reports(None, 10, usize::MAX).unwrap();
-        let convert_record = |record: crate::report::ReportRecord| match record.report {
-            Some(report) => Operation::Save(report),
-            None => Operation::Retract {
-                report_id: record.report_id,
-            },
-        };
-        records.into_iter().map(convert_record).collect()
-    }
-
-    fn back_up_disputes(&self) -> Vec<Operation> {
-        let state = self.storage.machine.get_current().state;
-        let (mut operations, mut after) = (Vec::new(), Vec::new());
-        loop {
-            let page;
-            (page, after) = state.read_dispute_page(&after).unwrap();
-            if page.is_empty() {
-                return operations;
-            }
-            operations.push(Operation::Dispute(Box::new(DisputeChange::Restore(page))));
-        }
-    }
-
-    fn restore_backup(&mut self, backup: &[Operation]) {
-        for operation in backup {
-            self.apply_operation(operation.clone());
-        }
-    }
-}
-
-#[tokio::test]
-async fn restore_repeats_each_decision_that_followed_the_backup_of_the_reports() {
-    use Decision::*;
-    for last in [Uphold, Retract] {
-        let decisions = [(0, Suspend), (1, Suspend), (0, Uphold), (1, last)];
-        for (reports_step, disputes_step) in
-            (0..=4).flat_map(|end| (0..=end).map(move |start| (start, end)))
-        {
-            let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
-            let ids = [0, 1].map(|number| source.receive_dispute(number));
-            let decide = |machine: &mut Machine, decisions: &[(usize, Decision)]| {
-                for &(index, decision) in decisions {
-                    assert_eq!(
-                        machine.decide_dispute(ids[index], decision, NOW_MS),
-                        Decided
-                    );
-                }
-            };
-            decide(&mut source, &decisions[..reports_step]);
-            let mut backup = source.back_up_reports();
-            decide(&mut source, &decisions[reports_step..disputes_step]);
-            backup.extend(source.back_up_disputes());
-            // The last restore must not undo the later decisions.
-            for later in [&[][..], &[], &decisions[disputes_step..], &[]] {
-                restored.restore_backup(&backup);
-                decide(&mut source, later);
-                decide(&mut restored, later);
-                let context = format!("{last:?} {reports_step} {disputes_step}");
-                assert_eq!(
-                    restored.read_report("a"),
-                    source.read_report("a"),
-                    "{context}"
-                );
-                assert_eq!(restored.is_flagged(), source.is_flagged(), "{context}");
-            }
-        }
-    }
-}
-
-#[tokio::test]
-async fn restore_keeps_ballots_and_own_disputes_of_several_pages() {
-    let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
-    let id = source.receive_dispute(0);
-    let ballot = source.freeze_ballot(id, 1);
-    let disputes =
-        Vec::from_iter((0..1000).map(|day| create_dispute(day, NOW_MS + i64::from(day) * DAY_MS)));
-    for dispute in &disputes {
-        source.apply_change(DisputeChange::Open(dispute.clone()));
-    }
-    let backup = source.back_up_disputes();
-    assert!(backup.len() > 1);
-    restored.restore_backup(&backup);
-    assert_eq!(restored.freeze_ballot(id, 2), ballot);
-    for dispute in disputes {
-        assert_eq!(
-            restored.read_row::<OwnDispute>(Table::Own, dispute.dispute_id.as_bytes()),
-            dispute
-        );
-    }
-}
-
-/// A page of a backup is a list of the variant's number, the dispute's row, and its optional receipt.
-#[test]
-fn dispute_page_matches_the_version_3_backup() {
-    let lines = include_str!("../../../tests/fixtures/disputes-v4.hex").lines();
-    let [_, own, receipt, matched] = Vec::from_iter(lines).try_into().unwrap();
-    let page = hex::decode(format!("0201{matched}01{receipt}00{own}")).unwrap();
-    let disputes: Vec<crate::storage::dispute_backup::SavedDispute> = decode(&page).unwrap();
-    assert_eq!(encode(&disputes), page);
 }

@@ -5,7 +5,9 @@ mod apply_batches;
 mod audit;
 mod coming_days;
 mod disk_faults;
+mod dispute_backup;
 mod disputes;
+mod disputes_v4;
 mod encryption;
 mod erasure;
 mod formats;
@@ -18,6 +20,7 @@ mod report_age;
 mod service_floor;
 mod statistics;
 mod version_4;
+mod version_5;
 
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};

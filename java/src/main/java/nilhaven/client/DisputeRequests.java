@@ -76,12 +76,15 @@ final class DisputeRequests {
 
     private static IncomingDispute decodeIncoming(JsonObject body) {
         List<?> reportIds = body.get("report_ids", List.class);
+        List<?> laterReportIds = body.get("later_report_ids", List.class);
         return new IncomingDispute(
                 body.getString("id"),
                 reportIds.stream().map(String::valueOf).toList(),
                 body.has("identifier") ? Responses.decodeIdentifier(body.get("identifier", JsonObject.class)) : null,
                 Instant.parse(body.getString("received_at")),
                 Instant.parse(body.getString("review_ends_at")),
-                body.has("decision") ? body.getEnum("decision", Decision.class) : null);
+                body.has("decision") ? body.getEnum("decision", Decision.class) : null,
+                body.get("report_count", Long.class),
+                laterReportIds.stream().map(String::valueOf).toList());
     }
 }

@@ -6,8 +6,10 @@ import java.util.List;
 /**
  * A dispute about the member's reports.
  *
- * @param identifier null once none of the reports has it
+ * @param reportIds the first 1,000 of {@code reportCount}
+ * @param identifier null once no report has it
  * @param decision null until the staff decide
+ * @param laterReportIds those that have named the identifier only after a suspension or retraction, which does not apply to them
  */
 public record IncomingDispute(
         String id,
@@ -15,8 +17,11 @@ public record IncomingDispute(
         Identifier identifier,
         Instant receivedAt,
         Instant reviewEndsAt,
-        Decision decision) {
+        Decision decision,
+        long reportCount,
+        List<String> laterReportIds) {
     public IncomingDispute {
         reportIds = List.copyOf(reportIds);
+        laterReportIds = List.copyOf(laterReportIds);
     }
 }

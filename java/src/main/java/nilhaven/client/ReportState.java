@@ -4,5 +4,7 @@ package nilhaven.client;
 public enum ReportState {
     LIVE,
     EXPIRED,
-    RETRACTED
+    RETRACTED,
+    /** It would be live, but disputes suspend every identifier that it flags. */
+    SUSPENDED
 }

@@ -50,7 +50,10 @@ final class Responses {
 
     static SavedReport decodeSavedReport(JsonObject body) {
         ReportState state = body.getEnum("state", ReportState.class);
-        return new SavedReport(decodeReport(body), state, body.get("revision", Long.class));
+        List<Identifier> suspended = body.has("suspended_identifiers")
+                ? body.getList("suspended_identifiers", Responses::decodeIdentifier)
+                : List.of();
+        return new SavedReport(decodeReport(body), state, body.get("revision", Long.class), suspended);
     }
 
     static Report decodeReport(JsonObject body) {

@@ -187,7 +187,11 @@ public final class ConformanceDriver {
     }
 
     private static JsonObject describeReport(SavedReport saved) {
-        return Requests.encodeReport(saved.report()).with("state", saved.state()).with("revision", saved.revision());
+        List<JsonObject> suspended = saved.suspendedIdentifiers().stream().map(Requests::encodeIdentifier).toList();
+        return Requests.encodeReport(saved.report())
+                .with("state", saved.state())
+                .with("revision", saved.revision())
+                .withOptional("suspended_identifiers", suspended.isEmpty() ? null : suspended);
     }
 
     private static OutcomeRecord parseOutcome(JsonObject fields) {
@@ -231,6 +235,8 @@ public final class ConformanceDriver {
         return JsonObject.EMPTY
                 .with("id", dispute.id())
                 .with("report_ids", dispute.reportIds())
+                .with("report_count", dispute.reportCount())
+                .with("later_report_ids", dispute.laterReportIds())
                 .with("identifier", identifier == null ? null : Requests.encodeIdentifier(identifier))
                 .with("decision", dispute.decision());
     }

@@ -1,0 +1,170 @@
+//! The disputes of release 0.6.0, in its log entries, rows and backups, and their migration.
+
+use nilhaven_api::Decision::{self, *};
+use nilhaven_api::DisputeCount;
+use nilhaven_crypto::Token;
+use nilhaven_disputes::NoticeId;
+
+use super::disputes::{EXPIRY_MS, Machine, NOW_MS, TOKEN, create_amendment, create_receipt};
+use crate::codec::{decode, encode};
+use crate::raft_types::Operation;
+use crate::report::ReportState;
+use crate::storage::dispute_backup::SavedDispute;
+use crate::storage::disputes::{DisputeChange, OwnDispute, Receipt, Table};
+use crate::storage::disputes_v4::MatchedDisputeV4;
+use crate::test_data::create_report;
+
+const LIVE: (ReportState, Option<i64>) = (ReportState::Live, EXPIRY_MS);
+
+impl Machine {
+    /// Saves the reports `a` and `b`, and resolves a dispute about `token` to both.
+    fn receive_dispute_v4(&mut self, number: u32, token: Token) -> NoticeId {
+        self.apply_operation(Operation::Save(create_report("a", &[1, 2])));
+        self.apply_operation(Operation::Save(create_report("b", &[1])));
+        let id = create_receipt(number).notice.compute_id();
+        self.apply_change(DisputeChange::Receive(vec![(
+            create_receipt(number),
+            token,
+        )]));
+        self.apply_change(DisputeChange::ResolveV4(id, vec!["a".into(), "b".into()]));
+        id
+    }
+
+    fn decide_dispute_v4(&mut self, id: NoticeId, decision: Decision, unix_ms: i64) {
+        self.apply_change(DisputeChange::DecideV4 {
+            id,
+            decision,
+            unix_ms,
+        });
+    }
+
+    /// Migrates `source`, and returns it with a store that has restored its earlier backup, twice.
+    async fn migrate_and_restore(mut source: Self) -> [Self; 2] {
+        let (reports, disputes) = (source.back_up_reports(), source.back_up_disputes());
+        source.restore_backup(&disputes);
+        let mut restored = Self::new().await;
+        for _ in 0..2 {
+            restored.restore_backup(&[&disputes[..], &reports, &disputes].concat());
+        }
+        assert_eq!(restored.list_records(), source.list_records());
+        [source, restored]
+    }
+}
+
+#[tokio::test]
+async fn migration_gives_a_suspended_report_its_expiry_and_its_other_tokens_back() {
+    let mut source = Machine::new().await;
+    let id = source.receive_dispute_v4(0, TOKEN);
+    source.decide_dispute_v4(id, Suspend, NOW_MS + 1);
+    assert_eq!(source.count_flags(), [0, 0]);
+    // A client has written the suspension's expiry back in whole seconds.
+    let mut copy = create_report("b", &[1]);
+    (copy.content.revision, copy.content.expires_at_ms) = (3, Some(NOW_MS - 60_000));
+    source.apply_operation(Operation::Amend(copy));
+    for mut machine in Machine::migrate_and_restore(source).await {
+        assert_eq!(
+            ["a", "b"].map(|report_id| machine.read_report(report_id)),
+            [LIVE; 2]
+        );
+        assert_eq!(machine.count_flags(), [0, 1]);
+        assert!(machine.freeze_ballot(id, 1).is_reviewed);
+        machine.decide_dispute(id, Uphold, NOW_MS);
+        assert_eq!(machine.count_flags(), [2, 1]);
+    }
+}
+
+#[tokio::test]
+async fn migration_keeps_two_suspensions_of_one_report_apart() {
+    let mut source = Machine::new().await;
+    let first = source.receive_dispute_v4(0, TOKEN);
+    source.decide_dispute_v4(first, Suspend, NOW_MS - 5000);
+    source.apply_operation(create_amendment("a", &[2], 3));
+    let second = source.receive_dispute_v4(1, Token([2; 16]));
+    source.decide_dispute_v4(second, Suspend, NOW_MS);
+    for mut machine in Machine::migrate_and_restore(source).await {
+        assert_eq!(machine.read_report("a"), LIVE);
+        for (id, expected) in [(second, [0, 1]), (first, [1, 1])] {
+            machine.decide_dispute(id, Uphold, NOW_MS);
+            assert_eq!(machine.count_flags(), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn migration_repeats_no_retraction() {
+    let mut source = Machine::new().await;
+    let id = source.receive_dispute_v4(0, TOKEN);
+    source.apply_operation(create_amendment("a", &[2], 2));
+    source.decide_dispute_v4(id, Retract, NOW_MS);
+    source.apply_operation(create_amendment("a", &[1, 2], 3));
+    for machine in Machine::migrate_and_restore(source).await {
+        assert_eq!(machine.count_flags(), [1, 1]);
+        assert_eq!(machine.read_disputed_reports(id).later_report_ids, ["a"]);
+    }
+}
+
+#[tokio::test]
+async fn restore_ends_a_suspension_that_was_upheld_during_the_backup() {
+    let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
+    let id = source.receive_dispute_v4(0, TOKEN);
+    source.decide_dispute_v4(id, Suspend, NOW_MS);
+    let reports = source.back_up_reports();
+    source.decide_dispute_v4(id, Uphold, NOW_MS);
+    restored.restore_backup(&[reports, source.back_up_disputes()].concat());
+    assert_eq!(restored.list_records(), source.list_records());
+}
+
+#[tokio::test]
+async fn purge_spares_a_suspended_report_until_its_restore_ends() {
+    let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
+    let id = source.receive_dispute_v4(0, TOKEN);
+    source.decide_dispute_v4(id, Suspend, NOW_MS);
+    let purge = Operation::Purge {
+        report_id: "a".into(),
+        revision: 2,
+        expires_at_ms: source.read_report("a").1.unwrap(),
+    };
+    restored.restore_backup(&[source.back_up_disputes(), source.back_up_reports()].concat());
+    restored.apply_operation(purge);
+    restored.restore_backup(&source.back_up_disputes());
+    assert_eq!(restored.read_report("a"), LIVE);
+}
+
+/// The fixture has a line with operations, and then one for each kind of row that they leave.
+#[tokio::test]
+async fn dispute_operations_and_rows_match_the_version_4_fixture() {
+    let lines = include_str!("../../../tests/fixtures/disputes-v4.hex").lines();
+    let lines = Vec::from_iter(lines.map(|line| hex::decode(line).unwrap()));
+    let changes: Vec<DisputeChange> = decode(&lines[0]).unwrap();
+    assert_eq!(encode(&changes), lines[0]);
+    let mut machine = Machine::new().await;
+    machine.apply_operation(Operation::Save(create_report("a", &[1])));
+    for change in changes {
+        machine.apply_change(change);
+    }
+    let own: OwnDispute = machine.read_row(Table::Own, b"complaint-0");
+    let id = own.offer.notice.compute_id();
+    let receipt: Receipt = machine.read_row(Table::Receipt, &id.0);
+    let matched: MatchedDisputeV4 = machine.read_row(Table::MatchedV4, &id.0);
+    assert_eq!(
+        [encode(&own), encode(&receipt), encode(&matched)],
+        lines[1..]
+    );
+    let expected_count = DisputeCount {
+        flagged_by: 3,
+        reviewed_by: 2,
+    };
+    assert_eq!(own.count, Some(expected_count));
+    assert!(receipt.ballot.unwrap().is_reviewed);
+    assert_eq!(matched.decision, Some(Decision::Suspend));
+}
+
+/// A page of a backup is a list of the variant's number, the dispute's row, and its optional receipt.
+#[test]
+fn dispute_page_matches_the_version_3_backup() {
+    let lines = include_str!("../../../tests/fixtures/disputes-v4.hex").lines();
+    let [_, own, receipt, matched] = Vec::from_iter(lines).try_into().unwrap();
+    let page = hex::decode(format!("0201{matched}01{receipt}00{own}")).unwrap();
+    let disputes: Vec<SavedDispute> = decode(&page).unwrap();
+    assert_eq!(encode(&disputes), page);
+}

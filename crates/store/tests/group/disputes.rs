@@ -1,0 +1,129 @@
+//! The search for a dispute's reports, and decisions of several steps.
+
+use std::sync::Arc;
+
+use nilhaven_api::Decision;
+use nilhaven_crypto::sealing::SealingKey;
+use nilhaven_disputes::{NoticeId, Offer};
+use nilhaven_manifest::MemberId;
+use nilhaven_store::{DisputeOutcome, DisputedReports, Receipt, Store, StoreError};
+
+use crate::harness::*;
+
+const NOW_MS: i64 = 1_800_000_000_000;
+
+async fn start_group() -> Group {
+    let mut group = Group::new(1);
+    group.options.request_timeout_ms = 30_000;
+    group.start_all().await;
+    group
+        .get_store(0)
+        .set_unix_clock(Arc::new(|| Some(NOW_MS as u64)));
+    group
+}
+
+async fn receive_dispute(store: &Store, token_number: u64) -> NoticeId {
+    let (token, key) = (
+        create_token(token_number),
+        SealingKey::generate(&mut rand::rng()),
+    );
+    let opened_at_s = (NOW_MS / 1000) as u32;
+    let offer = Offer::new(
+        MemberId(0),
+        &token,
+        (1, &key),
+        opened_at_s,
+        60,
+        &mut rand::rng(),
+    );
+    let receipt = Receipt {
+        notice: offer.notice,
+        received_at_ms: NOW_MS,
+        is_flagged: true,
+        may_vote: true,
+        ballot: None,
+    };
+    store.save_receipts(vec![(receipt, token)]).await.unwrap();
+    offer.notice.compute_id()
+}
+
+async fn read_listed_reports(store: &Store, id: NoticeId) -> Option<DisputedReports> {
+    let disputes = store.list_matched_disputes(None, 10, false).await.unwrap();
+    let dispute = disputes
+        .into_iter()
+        .find(|dispute| dispute.compute_id() == id)?;
+    Some(store.read_disputed_reports(dispute).await.unwrap())
+}
+
+#[tokio::test]
+async fn decision_reaches_every_report_and_a_second_dispute_finds_the_suspended_ones() {
+    let group = start_group().await;
+    let store = group.get_store(0);
+    let reports = (0..2100).map(|number| create_report(format!("case-{number}"), &[1, number + 2]));
+    save_with_retries(store, reports.collect()).await;
+    let first = receive_dispute(store, 1).await;
+    while store.resolve_disputes().await.unwrap() {}
+    let outcome = store.decide_dispute(first, Decision::Suspend).await;
+    assert_eq!(outcome.unwrap(), DisputeOutcome::Decided);
+    assert_eq!(look_up(store, 1), Some(None));
+    assert!(look_up(store, 2).unwrap().is_some());
+    let flags = store.find_suspended_flags(vec![create_token(1), create_token(2)]);
+    assert_eq!(flags.await.unwrap(), [true, false]);
+
+    let second = receive_dispute(store, 1).await;
+    assert!(!store.resolve_disputes().await.unwrap());
+    assert_eq!(
+        read_listed_reports(store, second)
+            .await
+            .unwrap()
+            .report_count,
+        2100
+    );
+    store
+        .decide_dispute(second, Decision::Retract)
+        .await
+        .unwrap();
+    assert_eq!(store.get_status().live_report_count, 0);
+}
+
+#[tokio::test]
+async fn search_outlasts_a_restart_and_includes_a_report_behind_its_position() {
+    let mut group = start_group().await;
+    save_with_retries(group.get_store(0), vec![create_report("z", &[1])]).await;
+    let id = receive_dispute(group.get_store(0), 1).await;
+    // This step only finds the report that has the identifier.
+    assert!(group.get_store(0).resolve_disputes().await.unwrap());
+    assert_eq!(read_listed_reports(group.get_store(0), id).await, None);
+    group.kill_all();
+    group.start_all().await;
+    let store = group.get_store(0);
+    save_with_retries(store, vec![create_report("a", &[1])]).await;
+    assert!(
+        !store.resolve_disputes().await.unwrap(),
+        "the scan has started again"
+    );
+    assert_eq!(
+        read_listed_reports(store, id).await.unwrap().report_ids,
+        ["a", "z"]
+    );
+}
+
+#[tokio::test]
+async fn dispute_is_listed_although_its_report_is_retracted_during_the_search() {
+    let group = start_group().await;
+    let store = group.get_store(0);
+    save_with_retries(store, vec![create_report("a", &[1])]).await;
+    let id = receive_dispute(store, 1).await;
+    store.resolve_disputes().await.unwrap();
+    store.retract_report("a").await.unwrap();
+    let result = store.decide_dispute(id, Decision::Suspend).await;
+    assert!(
+        matches!(result, Err(StoreError::UnfinishedDisputeSearch)),
+        "{result:?}"
+    );
+    while store.resolve_disputes().await.unwrap() {}
+    assert_eq!(
+        read_listed_reports(store, id).await,
+        Some(DisputedReports::default())
+    );
+}
