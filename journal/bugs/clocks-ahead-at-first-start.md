@@ -21,4 +21,8 @@ It does not hold for the special case, which was [fixed later](../design/time-in
 
 [bug-guessed-time.md](guessed-time.md) describes what happens once the clocks are corrected.
 
-**Test.** `first_start_with_clocks_ahead` in `tests/known_issues`.
+A later review proposed to start every founding in doubt, from a signed time in the first manifest, until `confirm-time`. That was not built. Days pass between the signatures and the start, so each member of
+every founding would need the command, and it would only repeat what the same clocks say.
+
+**Tests.** `founding_with_clocks_ahead` and `founding_with_clocks_behind` in `tests/known_issues`, which are expected to fail. The first is the original reproduction, which one for the special case had replaced.
+`first_start_with_clocks_ahead` shows that case fixed.

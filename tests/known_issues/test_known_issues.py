@@ -42,6 +42,8 @@ REPRODUCTIONS = [
     # The spent budget depends on which batches overlap.
     expect_failure("repeated_identifiers_pass_budget_check", is_race=True),
     expect_failure("rolling_restart_omits_members", is_race=True),
+    expect_failure("founding_with_clocks_ahead"),
+    expect_failure("founding_with_clocks_behind"),
     expect_failure("removal_isolates_member"),
     expect_failure("uncovered_member_exposes_cohort"),
     expect_failure("return_exposes_expired_levels"),

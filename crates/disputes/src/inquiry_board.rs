@@ -64,7 +64,7 @@ impl InquiryBoard {
         // A replacement of an aggregator lacks the seeds of earlier versions.
         let version =
             (versions.get_version(inquiry.manifest_version)).filter(|(manifest, secrets)| {
-                manifest.allows_flag_details() && !secrets.seeds.is_empty()
+                manifest.allows_flag_details(asker) && !secrets.seeds.is_empty()
             });
         let Some((manifest, secrets)) = version else {
             return InquiryResult::Pending;

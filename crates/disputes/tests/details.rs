@@ -147,6 +147,20 @@ fn no_inquiry_is_listed_unless_every_counted_member_shares_details() {
 }
 
 #[test]
+fn staged_member_can_ask_only_if_it_shares_details() {
+    for shares_details in [false, true] {
+        let mut fixture = Fixture::new();
+        let members = &mut fixture.consortium.manifest.members;
+        members[usize::from(STAGED_MEMBER)]
+            .declaration
+            .shares_details = shares_details;
+        let inquiry = fixture.create_inquiry();
+        fixture.send_inquiry(0, STAGED_MEMBER, inquiry);
+        assert_eq!(fixture.list_inquiries(1).len(), usize::from(shares_details));
+    }
+}
+
+#[test]
 fn an_altered_inquiry_has_no_token() {
     let mut fixture = Fixture::new();
     let frame = encode_frame(&fixture.create_inquiry());

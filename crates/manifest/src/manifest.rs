@@ -220,9 +220,11 @@ impl Manifest {
             .is_some_and(|entry| !entry.is_staged)
     }
 
-    /// Returns whether every member that is not staged has declared [`Declaration::shares_details`].
-    pub fn allows_flag_details(&self) -> bool {
-        (self.members.iter()).all(|entry| entry.is_staged || entry.declaration.shares_details)
+    /// Returns whether `member`, and every member that is not staged, has declared [`Declaration::shares_details`].
+    pub fn allows_flag_details(&self, member: MemberId) -> bool {
+        (self.members.iter())
+            .filter(|entry| !entry.is_staged || entry.id == member)
+            .all(|entry| entry.declaration.shares_details)
     }
 
     /// Returns the entry of the member called `name`.

@@ -39,6 +39,7 @@ impl SyntheticStore {
                     token_count: self.token_count,
                     shards: runs.collect(),
                     unix_days: 0..=0,
+                    max_report_age_days: None,
                     changes: Some(Vec::new()),
                 }))
             }

@@ -57,6 +57,6 @@ pub enum Uncovered {
     HoldersUnreachable,
     /// The member has acknowledged writes that no version includes.
     Withdrawn,
-    /// The holders do not have a current version yet.
+    /// The holders do not have a current version yet, or cannot tell the day.
     Publishing,
 }

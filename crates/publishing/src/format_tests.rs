@@ -35,18 +35,23 @@ const STAMP: Stamp = Stamp {
 };
 
 fn seal_sample_payload() -> (Consortium, Topology, SealedPayload) {
+    seal_version(Some(365))
+}
+
+fn seal_version(max_report_age_days: Option<u32>) -> (Consortium, Topology, SealedPayload) {
     let consortium = generate_consortium(5, 3, 2, 3, &mut StdRng::seed_from_u64(1));
     let (topology, rng) = (
         Topology::new(&consortium.manifest),
         &mut StdRng::seed_from_u64(2),
     );
-    let metadata = Metadata::Version(VersionMetadata {
+    let version = VersionMetadata {
         stamp: STAMP,
         seed: VersionSeed::generate(rng),
         flag_key: HeldFlagKey::generate(rng),
         unix_days: 20_000..=20_003,
         shards: vec![(4096, ShardReference::Key([7; 16]))],
-    });
+    };
+    let metadata = Metadata::from_version(version, max_report_age_days);
     let part = Part::from_bytes(HolderKind::Key, Bytes::from_static(&DELTA_KEY)).unwrap();
     let authenticator = &HashAuthenticator(OWNER);
     let sealer = Sealer::new(OWNER, HolderKind::Key, &topology, authenticator, rng);
@@ -104,7 +109,7 @@ fn payload_that_is_padded_with_macs_does_not_open() {
 }
 
 #[test]
-fn standby_frames_match_the_version_4_fixture() {
+fn standby_frames_match_the_version_5_fixture() {
     let (_, topology, payload) = seal_sample_payload();
     let minimum = Minimum {
         min_responders: 3,
@@ -223,25 +228,32 @@ fn standby_frames_match_the_version_4_fixture() {
         .chain(link_messages.iter().map(LinkMessage::encode_frame))
         .map(|frame| format!("{frame:x}\n"))
         .collect();
-    assert_eq!(WIRE_PROTOCOL, "nilhaven-standby/4");
+    assert_eq!(WIRE_PROTOCOL, "nilhaven-standby/5");
     assert!(
-        lines == include_str!("../tests/fixtures/v4-frames.hex"),
-        "the frames differ from v4-frames.hex:\n{lines}"
+        lines == include_str!("../tests/fixtures/v5-frames.hex"),
+        "the frames differ from v5-frames.hex:\n{lines}"
     );
 }
 
 #[test]
-fn payload_file_matches_the_version_4_fixture() {
+fn payload_file_matches_the_version_5_fixture() {
     let (_, _, payload) = seal_sample_payload();
     let contents = encode_file(&payload);
     let line = format!("{contents:x}\n");
     assert!(
-        line == include_str!("../tests/fixtures/v4-payload-file.hex"),
-        "the file differs from v4-payload-file.hex:\n{line}"
+        line == include_str!("../tests/fixtures/v5-payload-file.hex"),
+        "the file differs from v5-payload-file.hex:\n{line}"
     );
     assert_eq!(decode_file(&contents), Some(payload.clone()));
     assert_eq!(
-        decode_file(&encode_value(&("nilhaven-standby/5", payload))),
+        decode_file(&encode_value(&("nilhaven-standby/6", payload))),
         None
     );
+}
+
+#[test]
+fn payload_file_of_version_4_is_readable() {
+    let line = include_str!("../tests/fixtures/v4-payload-file.hex").trim();
+    let payload = decode_file(&hex::decode(line).unwrap());
+    assert_eq!(payload, Some(seal_version(None).2));
 }

@@ -15,7 +15,7 @@ use crate::payload::{PayloadId, SealedPayload};
 use crate::relay_epochs::EpochAnnouncement;
 
 /// The ALPN name of the wire format.
-pub const WIRE_PROTOCOL: &str = "nilhaven-standby/4";
+pub const WIRE_PROTOCOL: &str = "nilhaven-standby/5";
 
 /// One node of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -30,6 +30,24 @@ pub(crate) enum Metadata {
     Shard { first_bucket: u16 },
     /// The part is the delta's table or key.
     Version(VersionMetadata),
+    /// The same, with levels that a maximum report age of this many days has limited.
+    AgeLimitedVersion(VersionMetadata, u32),
+}
+
+impl Metadata {
+    pub fn from_version(version: VersionMetadata, max_report_age_days: Option<u32>) -> Self {
+        match max_report_age_days {
+            None => Self::Version(version),
+            Some(days) => Self::AgeLimitedVersion(version, days),
+        }
+    }
+
+    pub fn get_max_report_age_days(&self) -> Option<u32> {
+        match *self {
+            Self::AgeLimitedVersion(_, days) => Some(days),
+            Self::Shard { .. } | Self::Version(_) => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -37,6 +37,10 @@ fn get_bucket(token: TokenHash) -> u16 {
 pub struct MemoryStore {
     /// Whether reads get [`StoreReply::UnknownLevels`].
     pub are_levels_unknown: bool,
+    /// Whether reads get [`StoreReply::UnknownDay`].
+    pub is_day_unknown: bool,
+    /// See [`Changes::max_report_age_days`].
+    pub max_report_age_days: Option<u32>,
     position: LogPosition,
     levels: Levels,
     base_levels: Levels,
@@ -96,6 +100,7 @@ impl MemoryStore {
             StoreRequest::ReadChanges { .. } if self.are_levels_unknown => {
                 StoreReply::UnknownLevels
             }
+            StoreRequest::ReadChanges { .. } if self.is_day_unknown => StoreReply::UnknownDay,
             StoreRequest::ReadChanges { limit } => {
                 StoreReply::ReadChanges(Some(self.read_changes(limit)))
             }
@@ -186,6 +191,7 @@ impl MemoryStore {
                 .collect(),
             shards,
             unix_days: 0..=0,
+            max_report_age_days: self.max_report_age_days,
             changes: is_usable.then_some(changes),
         }
     }

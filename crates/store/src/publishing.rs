@@ -39,6 +39,10 @@ pub struct Changes {
     pub outdated_shards: Vec<Range<u16>>,
     /// The days from the current one for which every shard has levels. Those of other days are arbitrary.
     pub unix_days: RangeInclusive<u32>,
+    /// The maximum report age that applies to all reports.
+    pub max_report_age_days: Option<u32>,
+    /// Whether some reports still have a former maximum.
+    has_age_sweep: bool,
     /// Each token whose levels differ from its shard's, with the base levels and the current levels.
     /// `None` if a range has no label, or if there are more changes than the caller's limit.
     pub changes: Option<Vec<(TokenHash, DayLevels, DayLevels)>>,
@@ -150,9 +154,13 @@ impl Store {
         let unix_time_ms = self.inner.node.expiry_check.get_unix_ms() as i64;
         let read = move || current.state.read_changes(limit, unix_time_ms);
         let changes = self.inner.runtime.spawn_blocking(read).await;
-        Ok(changes
+        let changes = changes
             .map_err(|_| Unavailability::Stopped)?
-            .ok_or(Unavailability::StorageFailure)?)
+            .ok_or(Unavailability::StorageFailure)?;
+        match changes.has_age_sweep {
+            true => Err(StoreError::UnknownLevels),
+            false => Ok(changes),
+        }
     }
 
     /// Makes acknowledgements of saves and retractions wait for the leader's `gate`.
@@ -238,7 +246,10 @@ impl State {
                 all_shards.staging.is_outdated(build.id)
                     || has_missed_rotation(build, progress, unix_time_ms)
             };
+            let applied_days = progress.age_limit.get_applied_days();
             Changes {
+                max_report_age_days: applied_days.flatten(),
+                has_age_sweep: applied_days.is_none(),
                 position: progress.get_position(),
                 token_count: self.index.len() as u64,
                 outdated_shards: (all_shards.builds.values())

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use nilhaven_api::TimeRange;
 use nilhaven_scoring::ScorerSettings;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::get_boot_time_ms;
@@ -18,6 +18,7 @@ use crate::raft_types::Operation;
 use crate::replica::Replica;
 use crate::report::{ReportRecord, ReportState};
 use crate::storage::schema::Progress;
+use crate::storage::timeline::DAY_MS;
 use crate::store::Store;
 
 /// How far a batch's timestamp may be from the store's time, and still select the levels. Clocks that
@@ -46,6 +47,10 @@ pub(crate) struct ExpiryCheck {
     time_range_source: RwLock<Option<TimeRangeSource>>,
     /// How far the leader's clock may be behind this node's, although both are right.
     leader_offset_ms: AtomicU64,
+    /// The argument of [`Store::require_report_age`], once it has been called.
+    required_age_days: RwLock<Option<Option<u32>>>,
+    /// Serializes the checks, so that none overwrites a result for a later requirement.
+    update_lock: Mutex<()>,
     /// The boot time since which the check has failed, or 0.
     failing_since_ms: AtomicU64,
     /// The store's Unix time, or else the earliest possible one, minus the boot time. 0 before the first check.
@@ -63,6 +68,11 @@ impl ExpiryCheck {
     /// Returns the store's time, or else the earliest possible one, without a lock.
     pub(crate) fn get_unix_ms(&self) -> u64 {
         get_boot_time_ms().saturating_add_signed(self.time_offset_ms.load(Ordering::Relaxed))
+    }
+
+    fn has_required_age(&self, progress: &Progress) -> bool {
+        (self.required_age_days.read())
+            .is_none_or(|days| progress.age_limit.get_applied_days() == Some(days))
     }
 
     pub(crate) fn is_failing(&self) -> bool {
@@ -95,6 +105,26 @@ impl Store {
         check.leader_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
+    /// Makes expiry uncertain while the maximum report age that applies to all reports is not `days`.
+    pub fn require_report_age(&self, days: Option<u32>) {
+        let node = &self.inner.node;
+        let previous = node.expiry_check.required_age_days.write().replace(days);
+        if previous != Some(days)
+            && let Ok(replica) = node.get_replica()
+        {
+            check_expiry(node, &replica);
+        }
+    }
+
+    /// Returns whether this node is up to date, but its store has yet to apply [`Self::require_report_age`].
+    pub fn awaits_report_age(&self) -> bool {
+        let node = &self.inner.node;
+        let lacks_age = |progress: &Progress| !node.expiry_check.has_required_age(progress);
+        node.is_up_to_date()
+            && (node.get_replica())
+                .is_ok_and(|replica| replica.storage.machine.inspect_progress(lacks_age))
+    }
+
     /// Returns the time whose levels answer a batch with the timestamp `batch_unix_ms`. That is the
     /// timestamp, so that all members change their levels in the same batch, unless the store's time
     /// contradicts it. An unknown time counts as the earliest possible one, which hides no report.
@@ -125,6 +155,14 @@ impl Store {
         })
     }
 
+    /// Returns the UTC day, or `None` while the times that the present may have span several.
+    pub fn get_unix_day(&self) -> Option<u32> {
+        let range = self.get_time_range();
+        let [first_day, last_day] =
+            [range.earliest_ms, range.latest_ms].map(|time_ms| time_ms.div_euclid(DAY_MS));
+        (u32::try_from(first_day).ok()).filter(|_| first_day == last_day)
+    }
+
     /// Reads the time sources for [`Self::resolve_time`]. The store itself reads them only with each
     /// lease, and a holder also answers without one.
     pub fn refresh_time(&self) {
@@ -132,7 +170,7 @@ impl Store {
     }
 
     /// Returns whether an unscheduled report's expiry is overdue, or its state or level depends on a time that
-    /// is in doubt. The node then is not ready and answers no lookup, and as leader builds no shard.
+    /// is in doubt, or on a maximum report age that the store has not applied. The node then is not ready and answers no lookup, and as leader builds no shard.
     pub fn is_expiry_uncertain(&self) -> bool {
         self.inner.node.expiry_check.is_failing()
     }
@@ -206,10 +244,12 @@ pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
     if !replica.raft.is_leader() {
         lag_ms += check.leader_offset_ms.load(Ordering::Relaxed) as i64;
     }
+    let _guard = check.update_lock.lock();
     let is_certain = replica
         .storage
         .machine
         .inspect_progress(|progress| match time_range {
+            _ if !check.has_required_age(progress) => false,
             Some(time_range) => is_valid_throughout(progress, time_range, lag_ms),
             None => time_ms.is_none_or(|time_ms| is_valid_at(progress, time_ms, lag_ms)),
         });

@@ -267,7 +267,7 @@ fn node_without_memory_for_tables_declines_them_and_its_siblings_hold_them() {
     cluster.restart_nodes(&[short_node]);
     cluster.wait_for_log(short_node, "declining these members' standby tables");
     // Three aggregators and two siblings.
-    let connections = r#"nilhaven_transport_connections{protocol="nilhaven-standby/4"} 5"#;
+    let connections = r#"nilhaven_transport_connections{protocol="nilhaven-standby/5"} 5"#;
     wait_for_metric(&cluster, short_node, connections);
 
     cluster.wait_for_coverage(OWNER_NODE);

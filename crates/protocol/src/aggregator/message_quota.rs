@@ -26,7 +26,11 @@ impl MessageQuota {
         now: Micros,
     ) -> Result<(), MessageError> {
         let weight = match message {
-            Message::Member(MemberMessage::Ping(_) | MemberMessage::ObservedTime(_)) => PING_WEIGHT,
+            Message::Member(
+                MemberMessage::Ping(_)
+                | MemberMessage::ObservedTime(_)
+                | MemberMessage::ProvisionalTime(_),
+            ) => PING_WEIGHT,
             Message::Member(MemberMessage::Fence(_)) => FENCE_WEIGHT,
             _ => 1.0,
         };

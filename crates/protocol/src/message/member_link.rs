@@ -65,6 +65,8 @@ pub enum MemberMessage {
     /// The time that the sender allows for hops 6 and 7 beyond their links, if it is from its own recent queries.
     /// It accompanies each ping in a large consortium.
     OpeningMargin(Option<u16>),
+    /// From a node without an observed time: its first reading of the wall clocks, advanced to the present.
+    ProvisionalTime(u64),
 }
 
 /// From an aggregator node to a member node.
@@ -95,10 +97,12 @@ pub enum AggregatorMessage {
     },
     /// Answers [`MemberMessage::Fence`].
     Fence(FenceReply),
-    /// The median of the members' [`MemberMessage::ObservedTime`], or `None` if no member has one.
+    /// The median of the members' [`MemberMessage::ObservedTime`], or else of their provisional times, if any.
     MembersTime(Option<u64>),
     /// Answers [`MemberMessage::OpeningMargin`] with the members' median, if several have reported one.
     OpeningMargin(Option<u16>),
+    /// Answers a [`MemberMessage::ObservedTime`] with the latest time that most of the manifest's members have observed.
+    MajorityTime(u64),
 }
 
 /// Why an aggregator refuses a request.
@@ -331,6 +335,7 @@ impl MemberMessage {
             | Self::BatchReply { .. }
             | Self::InvalidSum
             | Self::ObservedTime(_)
+            | Self::ProvisionalTime(_)
             | Self::OpeningMargin(_) => Ok(()),
         }
     }
@@ -360,6 +365,7 @@ impl AggregatorMessage {
             Self::Evaluated { .. }
             | Self::Rejected { .. }
             | Self::MembersTime(_)
+            | Self::MajorityTime(_)
             | Self::OpeningMargin(_) => Ok(()),
         }
     }

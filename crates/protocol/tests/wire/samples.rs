@@ -490,6 +490,8 @@ pub fn list_messages() -> Vec<Message> {
         AggregatorMessage::Fence(reply).into(),
         MemberMessage::ObservedTime(Some(1_800_000_000_000)).into(),
         AggregatorMessage::MembersTime(Some(1_800_000_000_001)).into(),
+        MemberMessage::ProvisionalTime(1_800_000_000_003).into(),
+        AggregatorMessage::MajorityTime(1_800_000_000_002).into(),
         MemberMessage::OpeningMargin(Some(18_000)).into(),
         AggregatorMessage::OpeningMargin(Some(17_000)).into(),
     ]);

@@ -47,13 +47,17 @@ impl DiskBatch {
     }
 }
 
+/// The payloads of this protocol are a subset of the current one's.
+const PREVIOUS_PROTOCOL: &str = "nilhaven-standby/4";
+
 /// A payload's format changes only with the wire protocol, whose name is therefore the file's version.
 pub(crate) fn encode_file(payload: &SealedPayload) -> Bytes {
     encode_value(&(WIRE_PROTOCOL, payload))
 }
 
 pub(crate) fn decode_file(contents: &[u8]) -> Option<SealedPayload> {
-    decode_value(contents.strip_prefix(&encode_value(&WIRE_PROTOCOL)[..])?).ok()
+    let strip_name = |protocol| contents.strip_prefix(&encode_value(&protocol)[..]);
+    decode_value(strip_name(WIRE_PROTOCOL).or_else(|| strip_name(PREVIOUS_PROTOCOL))?).ok()
 }
 
 type PayloadKey = (MemberId, PayloadId);

@@ -64,6 +64,10 @@ pub(crate) struct Holder {
     owners: BTreeMap<MemberId, OwnerState>,
     /// The versions that no batch is answered from. They stay in the inventory, since a later minimum may allow them.
     outdated_versions: VersionSet,
+    /// The manifest's. A version with another maximum is kept, since a later manifest may restore it.
+    max_report_age_days: Option<u32>,
+    /// Without the day the node could answer from no version, so its inventory lists none.
+    pub is_day_known: bool,
     memory_limit_bytes: usize,
     /// Set when a table is declined, whose memory the previous holdings may still keep.
     pub has_discarded: bool,
@@ -76,6 +80,8 @@ impl Holder {
             opener: Opener::new(context.member, secret_key),
             owners: BTreeMap::new(),
             outdated_versions: VersionSet::new(),
+            max_report_age_days: None,
+            is_day_known: true,
             memory_limit_bytes: usize::MAX,
             has_discarded: false,
             has_changed: false,
@@ -87,6 +93,7 @@ impl Holder {
     /// Discards the data of owners that this member no longer holds for. If only its kind changes,
     /// it keeps what it has until the owner, which may be absent, publishes for the new one.
     pub fn apply_topology(&mut self, context: &Context) {
+        self.max_report_age_days = context.topology.max_report_age_days;
         self.opener.forget_key_blocks();
         for state in self.owners.values_mut() {
             (state.replica).verify_payloads(|header| {
@@ -196,7 +203,10 @@ impl Holder {
                 (state.kind, state.replica, state.held_bytes) = (kind, Replica::default(), 0);
                 self.has_changed = true;
             }
-            if !is_requested && let Metadata::Version(version) = &metadata {
+            if !is_requested
+                && let Metadata::Version(version) | Metadata::AgeLimitedVersion(version, _) =
+                    &metadata
+            {
                 state.replica.remove_retired();
                 is_superseded = state.replica.has_higher_session(version.stamp.session);
             }
@@ -304,7 +314,8 @@ impl Holder {
     pub fn create_inventory(&self) -> Inventory {
         let list_versions = |state: &OwnerState| VersionList {
             kind: state.kind,
-            versions: (state.replica.list_complete())
+            versions: (state.replica.list_usable(self.max_report_age_days))
+                .filter(|_| self.is_day_known)
                 .map(|(stamp, version)| (stamp, PayloadId(version.id().0)))
                 .collect(),
         };
@@ -326,11 +337,12 @@ impl Holder {
         std::mem::take(&mut self.has_changed).then(|| {
             let mut holdings = Holdings::default();
             for (&owner, state) in &self.owners {
-                let versions = state.replica.list_complete().filter(|(_, held)| {
-                    !self
-                        .outdated_versions
-                        .contains(&(owner, PayloadId(held.id().0)))
-                });
+                let versions =
+                    (state.replica.list_usable(self.max_report_age_days)).filter(|(_, held)| {
+                        !self
+                            .outdated_versions
+                            .contains(&(owner, PayloadId(held.id().0)))
+                    });
                 holdings.set_versions(owner, versions.map(|(_, held)| held.clone()).collect());
             }
             holdings

@@ -14,6 +14,7 @@ use crate::timing::HELD_VERSION_COUNT;
 struct Version {
     payload: OpenPayload,
     metadata: VersionMetadata,
+    max_report_age_days: Option<u32>,
     /// Set once all shards are present.
     held: Option<Arc<HeldVersion>>,
 }
@@ -67,6 +68,7 @@ pub(super) struct Replica {
 impl Replica {
     /// Returns false if `metadata` is invalid.
     pub fn insert_payload(&mut self, metadata: Metadata, payload: OpenPayload) -> bool {
+        let max_report_age_days = metadata.get_max_report_age_days();
         match metadata {
             Metadata::Shard { first_bucket } => {
                 if first_bucket >= BUCKET_COUNT {
@@ -78,7 +80,7 @@ impl Replica {
                 }
                 self.shards.insert(id, payload);
             }
-            Metadata::Version(metadata) => {
+            Metadata::Version(metadata) | Metadata::AgeLimitedVersion(metadata, _) => {
                 let bucket_counts = metadata.shards.iter().map(|run| u64::from(run.0));
                 if bucket_counts.sum::<u64>() != u64::from(BUCKET_COUNT) {
                     return false;
@@ -86,6 +88,7 @@ impl Replica {
                 let version = Version {
                     payload,
                     metadata,
+                    max_report_age_days,
                     held: None,
                 };
                 self.versions.insert(version.metadata.stamp, version);
@@ -197,6 +200,16 @@ impl Replica {
     /// Returns the complete versions, oldest first.
     pub fn list_complete(&self) -> impl Iterator<Item = (Stamp, &Arc<HeldVersion>)> {
         (self.versions.iter()).filter_map(|(&stamp, version)| Some((stamp, version.held.as_ref()?)))
+    }
+
+    /// Like [`Self::list_complete`], but only the versions whose owner had applied `max_report_age_days`.
+    pub fn list_usable(
+        &self,
+        max_report_age_days: Option<u32>,
+    ) -> impl Iterator<Item = (Stamp, &Arc<HeldVersion>)> {
+        (self.list_complete()).filter(move |(stamp, _)| {
+            self.versions[stamp].max_report_age_days == max_report_age_days
+        })
     }
 
     /// Like [`Self::count_bytes`], but for one set of shards. During a rebuild the replica has two: the

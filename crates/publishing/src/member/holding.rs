@@ -20,6 +20,13 @@ impl StandbyMember {
         (self.holder).set_memory_limit(limit_bytes, &self.context, now);
     }
 
+    /// Sets whether this node can tell the UTC day, which selects the levels of every version.
+    pub fn set_day_known(&mut self, is_known: bool, now: Micros) {
+        if std::mem::replace(&mut self.holder.is_day_known, is_known) != is_known {
+            self.next_inventory_at = self.next_inventory_at.min(now + URGENT_INVENTORY_DELAY);
+        }
+    }
+
     /// Erases what this node holds, because its member has left the consortium.
     pub fn discard_holdings(&mut self) {
         self.holder.discard_all();

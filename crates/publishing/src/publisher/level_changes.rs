@@ -46,6 +46,16 @@ impl LevelChanges {
             previous if previous == fingerprint => return,
             _ => now + WITHDRAWAL_TIMEOUT,
         };
+        self.add_change(sequence, withdraw_at, now);
+    }
+
+    /// Handles a read that lacked the day. The published days may be past, so the owner withdraws, unless the
+    /// doubt ends as soon as that of an ordinary start does.
+    pub fn handle_unknown_day(&mut self, sequence: u64, now: Micros) {
+        self.add_change(sequence, now + WITHDRAWAL_TIMEOUT, now);
+    }
+
+    fn add_change(&mut self, sequence: u64, withdraw_at: Micros, now: Micros) {
         match self
             .pending
             .back_mut()

@@ -8,7 +8,7 @@ mod level_changes;
 mod shards;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 use nilhaven_crypto::sharing::FlagKeys;
@@ -222,6 +222,10 @@ impl Publisher {
                 self.is_reading = false;
                 (self.level_changes).handle_read(None, self.next_sequence, now);
             }
+            StoreReply::UnknownDay => {
+                self.is_reading = false;
+                (self.level_changes).handle_unknown_day(self.next_sequence, now);
+            }
             StoreReply::BuildShard(id, shard) => self.shards.handle_built(id, shard, context, now),
             StoreReply::CommitShard(id, is_committed) => {
                 if is_committed {
@@ -238,7 +242,7 @@ impl Publisher {
         }
     }
 
-    fn handle_changes(&mut self, view: Changes, context: &mut Context, now: Micros) {
+    fn handle_changes(&mut self, mut view: Changes, context: &mut Context, now: Micros) {
         (self.level_changes).handle_read(Some(&view), self.next_sequence, now);
         self.set_outdated_shards(&view, context, now);
         if !context.has_holders() {
@@ -271,13 +275,13 @@ impl Publisher {
             }
             (false, false) => usize::MAX,
         };
-        let changes = (view.changes).filter(|changes| changes.len() <= max_change_count);
+        let changes = (view.changes.take()).filter(|changes| changes.len() <= max_change_count);
         let delta = changes.and_then(|changes| {
             let capacity = (self.budget).fit_changes(changes.len(), layout, &context.sizing, now);
             build_delta(&changes, capacity, &mut context.fork_rng()).ok()
         });
         match delta {
-            Some(delta) => self.send_version(&delta, view.position, view.unix_days, context, now),
+            Some(delta) => self.send_version(&delta, &view, context, now),
             None => self.shards.invalidate_shards(|_| true),
         }
     }
@@ -300,14 +304,7 @@ impl Publisher {
         }
     }
 
-    fn send_version(
-        &mut self,
-        delta: &Parts,
-        position: LogPosition,
-        unix_days: RangeInclusive<u32>,
-        context: &mut Context,
-        now: Micros,
-    ) {
+    fn send_version(&mut self, delta: &Parts, view: &Changes, context: &mut Context, now: Micros) {
         let topology = &context.topology;
         let id = PayloadId(VersionId::generate(topology.manifest_version, &mut context.rng).0);
         let holders_hash = context.get_assignment().holders_hash;
@@ -316,13 +313,14 @@ impl Publisher {
         let (session, sequence) = (self.session, self.next_sequence);
         self.next_sequence += 1;
         let frames = [HolderKind::Key, HolderKind::Table].map(|kind| {
-            let metadata = Metadata::Version(VersionMetadata {
+            let version = VersionMetadata {
                 stamp: Stamp { session, sequence },
                 seed: seed.clone(),
                 flag_key: HeldFlagKey::new(&flag_keys, holders_hash, kind),
-                unix_days: unix_days.clone(),
+                unix_days: view.unix_days.clone(),
                 shards: self.shards.list_references(kind),
-            });
+            };
+            let metadata = Metadata::from_version(version, view.max_report_age_days);
             let payload = (self.sealers.get(kind)).seal_payload(id, &metadata, delta.get(kind));
             (kind, encode_value(&MemberMessage::Publish(payload)))
         });
@@ -332,7 +330,7 @@ impl Publisher {
         self.sent_versions.push_back(SentVersion {
             id,
             sequence,
-            position,
+            position: view.position,
             delivery: Delivery::start_version(frames.into(), context, now),
         });
     }

@@ -116,6 +116,7 @@ enum Input {
     Write(LogPosition, bool),
     WitnessRead,
     MemoryLimit(usize),
+    DayKnown(bool),
     /// The total, and that of queries, in bytes a second.
     Bandwidth(u64, u64),
 }
@@ -267,6 +268,10 @@ impl Cluster {
 
     pub fn set_memory_limit(&mut self, node: NodeId, limit_bytes: usize) {
         self.schedule_input(self.now, node, Input::MemoryLimit(limit_bytes));
+    }
+
+    pub fn set_day_known(&mut self, node: NodeId, is_known: bool) {
+        self.schedule_input(self.now, node, Input::DayKnown(is_known));
     }
 
     pub fn set_bandwidth(&mut self, total_bytes_per_s: u64, query_bytes_per_s: u64) {
@@ -574,6 +579,7 @@ impl Cluster {
                 state.handle_disk_result(disk.apply_batch(batch), now);
             }
             Input::MemoryLimit(limit_bytes) => state.set_memory_limit(limit_bytes, now),
+            Input::DayKnown(is_known) => state.set_day_known(is_known, now),
             Input::Disconnect(peer) => state.handle_disconnect(peer),
             Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
             Input::Topology => state.set_topology(self.topology.clone(), now),

@@ -12,4 +12,5 @@ mod relay_recovery;
 mod replaced_relay;
 mod staging;
 mod steady_state;
+mod unusable_versions;
 mod witness;

@@ -95,9 +95,24 @@ fn read_state(path: &Path, boot_id: Option<&str>) -> anyhow::Result<State> {
     })
 }
 
+/// What the aggregators say about the time.
+#[derive(Default)]
+struct TimeEvidence {
+    clocks: Option<WallClocks>,
+    /// The number and the uptime of each aggregator that is heard.
+    uptimes_ms: Vec<(u8, u64)>,
+    aggregator_majority: usize,
+    /// The latest time that most members have observed. Unlike an uptime, it outlasts the aggregators' processes.
+    majority_ms: Option<u64>,
+    /// The observation that a first start would begin, if the members' time allows one.
+    first_time: Option<ObservedTime>,
+}
+
 #[derive(Default)]
 struct State {
     observation: Option<Observation>,
+    /// The first reading of wall clocks that agree. Nothing expires by it.
+    provisional_observation: Option<Observation>,
     aggregator_starts: AggregatorStarts,
     /// Whether the observation has a gap from release 0.4.0, which recorded nothing that can close it.
     has_inherited_gap: bool,
@@ -105,8 +120,8 @@ struct State {
     is_file_unreadable: bool,
     /// Whether the siblings that could have a better observation have been asked.
     has_asked_siblings: bool,
-    /// Whether the wall clocks have been compared with the running members' time.
-    has_asked_members: bool,
+    /// Whether the running members' time, if any, agrees with the wall clocks.
+    do_members_agree: bool,
 }
 
 impl State {
@@ -117,7 +132,7 @@ impl State {
     fn is_usable(&self) -> bool {
         match self.observation {
             Some(last) => self.has_asked_siblings || !last.time.has_gap,
-            None => self.has_asked_siblings && self.has_asked_members && !self.is_file_unreadable,
+            None => self.has_asked_siblings && self.do_members_agree && !self.is_file_unreadable,
         }
     }
 
@@ -135,11 +150,32 @@ impl State {
         self.has_inherited_gap = time.has_gap;
     }
 
+    /// Brings the observation to the present, and adds the time that `evidence` shows to have passed.
+    fn advance_observation(&mut self, evidence: &TimeEvidence) {
+        let Some(last) = &mut self.observation else {
+            return;
+        };
+        let mut present = last.advance_to_present();
+        if let Some(clocks) = evidence.clocks {
+            let interval_ms = present.time.elapsed_ms - last.time.elapsed_ms;
+            let uptime_bound_ms = (self.aggregator_starts)
+                .find_lower_bound(&evidence.uptimes_ms, evidence.aggregator_majority);
+            // Other members' confirmations never overrule what this one has observed throughout.
+            let members_bound_ms = evidence.majority_ms.filter(|_| present.time.has_gap);
+            if let Some(lower_bound_ms) = uptime_bound_ms.max(members_bound_ms) {
+                (present.time).advance_to(lower_bound_ms.min(clocks.agreed_ms));
+            }
+            (present.time).follow_agreed_time(clocks.agreed_ms, interval_ms);
+        }
+        *last = present;
+    }
+
     fn replace_observation(&mut self, time: ObservedTime) {
-        // The starts are in terms of the origin that a confirmation replaces.
-        if (self.observation)
-            .is_some_and(|last| last.time.confirmation_count != time.confirmation_count)
-        {
+        // The starts are in terms of the time that a confirmation replaces.
+        if self.get_observed_time().is_some_and(|last| {
+            last.confirmation_count != time.confirmation_count
+                && !is_same_time(last.get_unix_ms(), time.get_unix_ms())
+        }) {
             self.aggregator_starts = AggregatorStarts::default();
         }
         self.observation = Some(Observation::new(time));
@@ -230,32 +266,29 @@ impl AgreedClock {
     /// Adopts the best of the siblings' observations, or starts the member's first one.
     async fn update_observation(&self) {
         let siblings = self.store.fetch_sibling_clocks().await;
-        let clocks = self.read_wall_clocks();
-        let (uptimes_ms, majority) = self.read_aggregator_uptimes();
-        let first_time = clocks.and_then(|clocks| self.create_first_time(clocks));
+        let evidence = self.read_evidence();
+        let (clocks, first_time) = (evidence.clocks, evidence.first_time);
         let mut state = self.state.lock();
-        let lower_bound_ms = (state.aggregator_starts).find_lower_bound(&uptimes_ms, majority);
         state.has_asked_siblings |= siblings.is_complete;
-        if let Some(last) = &mut state.observation {
-            let mut present = last.advance_to_present();
-            if let Some(clocks) = clocks {
-                let interval_ms = present.time.elapsed_ms - last.time.elapsed_ms;
-                if let Some(lower_bound_ms) = lower_bound_ms {
-                    (present.time).advance_to(lower_bound_ms.min(clocks.agreed_ms));
-                }
-                (present.time).follow_agreed_time(clocks.agreed_ms, interval_ms);
-            }
-            *last = present;
+        state.advance_observation(&evidence);
+        if let Some(clocks) =
+            clocks.filter(|clocks| is_same_time(clocks.agreed_ms, clocks.local_ms))
+        {
+            (state.provisional_observation)
+                .get_or_insert_with(|| Observation::new(ObservedTime::new(clocks.agreed_ms, 0)));
         }
-        for time in decode_times(&siblings.clocks) {
-            if (state.observation).is_none_or(|own| time.supersedes(own.time)) {
+        for sibling in decode_times(&siblings.clocks) {
+            let own = state.observation.map(|last| last.time);
+            let agreed_ms = clocks.map(|clocks| clocks.agreed_ms);
+            let time = own.map_or(sibling, |own| own.merge_sibling_time(sibling, agreed_ms));
+            if own != Some(time) {
                 state.replace_observation(time);
             }
         }
         if let Some(clocks) = clocks.filter(|_| siblings.is_complete) {
             state.close_inherited_gap(clocks);
         }
-        state.has_asked_members |= first_time.is_some() && siblings.is_complete;
+        state.do_members_agree = first_time.is_some_and(|time| !time.has_gap);
         if let Some((clocks, first_time)) = clocks.zip(first_time)
             && state.observation.is_none()
             && !state.is_file_unreadable
@@ -266,23 +299,41 @@ impl AgreedClock {
         }
         if let Some(time) = state.get_observed_time()
             && clocks.is_some()
-            && uptimes_ms.len() >= majority
+            && evidence.uptimes_ms.len() >= evidence.aggregator_majority
         {
-            state.aggregator_starts.record_uptimes(&uptimes_ms, time);
+            state
+                .aggregator_starts
+                .record_uptimes(&evidence.uptimes_ms, time);
         }
     }
 
-    /// Returns the observation that a first start would begin, once the aggregators have relayed the members' time.
-    fn create_first_time(&self, clocks: WallClocks) -> Option<ObservedTime> {
-        let node = self.driver.lock_node();
-        let members_ms = node.compute_members_time(read_clocks().monotonic);
-        (node.has_members_time_replies())
-            .then(|| ObservedTime::start_first(clocks.agreed_ms, members_ms))
+    fn read_evidence(&self) -> TimeEvidence {
+        let clocks = self.read_wall_clocks();
+        let (node, now) = (self.driver.lock_node(), read_clocks().monotonic);
+        let uptimes = node.list_aggregator_uptimes(now).into_iter();
+        let start_first = |clocks: WallClocks| {
+            ObservedTime::start_first(clocks.agreed_ms, node.compute_members_time(now))
+        };
+        TimeEvidence {
+            clocks,
+            uptimes_ms: (uptimes.map(|(aggregator, uptime)| (aggregator, uptime / MILLISECOND)))
+                .collect(),
+            aggregator_majority: node.get_versions().get_newest().manifest.aggregators.len() / 2
+                + 1,
+            majority_ms: node.compute_majority_time(now),
+            first_time: (clocks.filter(|_| node.has_members_time_replies())).and_then(start_first),
+        }
     }
 
     fn send_observed_time(&self) {
-        let unix_ms = (self.state.lock().get_observed_time()).map(ObservedTime::get_unix_ms);
-        (self.driver).update_node(|node| node.send_observed_time(unix_ms, read_clocks().monotonic));
+        let [unix_ms, provisional_ms] = {
+            let state = self.state.lock();
+            [state.observation, state.provisional_observation]
+                .map(|last| Some(last?.advance_to_present().time.get_unix_ms()))
+        };
+        (self.driver).update_node(|node| {
+            node.send_observed_time(unix_ms, provisional_ms, read_clocks().monotonic)
+        });
     }
 
     /// Writes the observation, unless the file has the same one of less than a write interval ago.
@@ -349,18 +400,6 @@ impl AgreedClock {
         })
     }
 
-    /// Returns the uptimes in milliseconds, and the number of aggregators that are a majority.
-    fn read_aggregator_uptimes(&self) -> (Vec<(u8, u64)>, usize) {
-        let node = self.driver.lock_node();
-        let uptimes = node.list_aggregator_uptimes(read_clocks().monotonic);
-        let convert_uptime = |(aggregator, uptime)| (aggregator, uptime / MILLISECOND);
-        let aggregator_count = node.get_versions().get_newest().manifest.aggregators.len();
-        (
-            uptimes.into_iter().map(convert_uptime).collect(),
-            aggregator_count / 2 + 1,
-        )
-    }
-
     /// Returns the times that the present may have, or `None` if the time is beyond doubt.
     fn read_possible_times(&self) -> Option<RangeInclusive<u64>> {
         let clocks = self.read_wall_clocks();
@@ -380,20 +419,37 @@ impl AgreedClock {
         state.is_usable().then_some((time_ms, clocks, observed))
     }
 
+    fn describe_unknown_time(&self) -> String {
+        let evidence = self.read_evidence();
+        let members_ms = (self.driver.lock_node()).compute_members_time(read_clocks().monotonic);
+        let state = self.state.lock();
+        let cause = match evidence.clocks {
+            _ if state.observation.is_some() => None,
+            _ if state.is_file_unreadable => Some(format!(
+                "{} is unreadable, and no other node of this member has observed the time",
+                self.path.display()
+            )),
+            Some(clocks) if state.has_asked_siblings && evidence.first_time.is_none() => Some(
+                match members_ms.and_then(|time_ms| describe_offset(clocks.agreed_ms, time_ms)) {
+                    Some(offset) => format!(
+                        "the aggregators' clocks are {offset} the time that the other members have observed"
+                    ),
+                    None => "this member's first start awaits more of the other members".to_owned(),
+                },
+            ),
+            _ => None,
+        };
+        cause.map_or(StoreError::UnknownTime.to_string(), |cause| {
+            format!(
+                "the time is unknown: {cause}; if the clocks are right, run `nilhaven confirm-time`"
+            )
+        })
+    }
+
     /// Returns why reports do not expire, or else which clocks disagree.
     pub fn describe_error(&self) -> Option<String> {
         let Some((_, clocks, observed)) = self.read_times() else {
-            let state = self.state.lock();
-            return Some(
-                match state.is_file_unreadable && state.observation.is_none() {
-                    true => format!(
-                        "the time is unknown: {} is unreadable, and no other node of this member has \
-                     observed the time; if the clocks are right, run `nilhaven confirm-time`",
-                        self.path.display()
-                    ),
-                    false => StoreError::UnknownTime.to_string(),
-                },
-            );
+            return Some(self.describe_unknown_time());
         };
         let jump = observed.and_then(|time| describe_offset(clocks.agreed_ms, time.get_unix_ms()));
         let jump = jump.map(|offset| {
@@ -502,6 +558,40 @@ mod tests {
         const NOW_MS: u64 = 1_800_000_000_000;
         for (lag_ms, expected) in [(0, 0), (10_000, 10_000), (86_400_000, 0)] {
             assert_eq!(compute_agreeing_offset(NOW_MS, NOW_MS - lag_ms), expected);
+        }
+    }
+
+    #[test]
+    fn time_of_most_members_closes_a_gap_after_all_aggregators_have_restarted() {
+        const NOW_MS: u64 = 1_900_000_000_000;
+        const HOUR_MS: u64 = 3_600_000;
+        // The times are in hours after the last observation.
+        for (has_gap, agreed_hours, majority_hours, expected) in [
+            (true, 1, 1, (1, false)),
+            (true, 1, 0, (0, true)),
+            (true, 9, 1, (1, true)),
+            (true, 1, 9, (1, false)),
+            (false, 1, 1, (0, false)),
+        ] {
+            let mut state = State::default();
+            state.replace_observation(ObservedTime {
+                has_gap,
+                ..ObservedTime::new(NOW_MS, 0)
+            });
+            let agreed_ms = NOW_MS + agreed_hours * HOUR_MS;
+            state.advance_observation(&TimeEvidence {
+                clocks: Some(WallClocks {
+                    agreed_ms,
+                    local_ms: agreed_ms,
+                }),
+                uptimes_ms: vec![(0, 1_000), (1, 1_000), (2, 1_000)],
+                aggregator_majority: 2,
+                majority_ms: Some(NOW_MS + majority_hours * HOUR_MS),
+                ..TimeEvidence::default()
+            });
+            let time = state.get_observed_time().unwrap();
+            let hours = (time.get_unix_ms() - NOW_MS) / HOUR_MS;
+            assert_eq!((hours, time.has_gap), expected);
         }
     }
 

@@ -129,10 +129,13 @@ impl NodeBackend for Node {
         reasons.extend(refusal_end_ms.map(super::log_record_file::describe_lost_values));
         let wait = self.describe_recovery_wait();
         reasons.extend(wait.clone());
+        let awaits_report_age = self.store.awaits_report_age();
         if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {
             reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
         } else if self.store.get_status().awaits_first_sweep {
             reasons.push("the scoring service has not finished its first sweep".to_owned());
+        } else if awaits_report_age {
+            // Like an approval, the sweep must not keep the load balancer's reports away.
         } else if wait.is_none() && self.store.is_expiry_uncertain() {
             let cause = self.agreed_clock.describe_error();
             let cause = cause.as_deref().unwrap_or("their expiry is overdue");
@@ -146,7 +149,11 @@ impl NodeBackend for Node {
             reasons.push(error.to_string());
         }
         // A node that only awaits an approval must keep receiving reports from its load balancer.
-        if reasons.is_empty() && !is_announced && !self.manifests.get_versions().awaits_approval() {
+        if reasons.is_empty()
+            && !is_announced
+            && !awaits_report_age
+            && !self.manifests.get_versions().awaits_approval()
+        {
             reasons.push("the node is not offering to score batches".to_owned());
         }
         if reasons.is_empty() && !self.standby.has_caught_up() {

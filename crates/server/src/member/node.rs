@@ -121,6 +121,7 @@ impl Node {
             options,
         })?;
         store.set_levels_withheld(true);
+        store.require_report_age(manifest.max_report_age_days);
         store.set_history_settings(HistorySettings {
             secret: *identity.fingerprint_key.as_bytes(),
             predates_witnesses: may_have_run_release_0_2_0(&config.manifest_dir, member)?,
@@ -210,6 +211,7 @@ impl Node {
             for aggregator in &manifest.aggregators {
                 get_exclusion_counter(&aggregator.name).increment(0);
             }
+            (follower.store).require_report_age(manifest.max_report_age_days);
             follower.store.set_trust(Trust::from_manifest(manifest));
             follower.driver.network.apply_versions(&versions);
             follower

@@ -45,13 +45,15 @@ impl ObservedTime {
     }
 
     /// Starts a member's first observation. If the running members' time `members_ms` is behind the
-    /// wall clocks, either may be right, which is the doubt that a gap leaves.
-    pub fn start_first(agreed_ms: u64, members_ms: Option<u64>) -> Self {
-        let earlier_ms =
-            members_ms.filter(|&time_ms| time_ms < agreed_ms && !is_same_time(time_ms, agreed_ms));
-        Self {
-            has_gap: earlier_ms.is_some(),
-            ..Self::new(earlier_ms.unwrap_or(agreed_ms), 0)
+    /// wall clocks, either may be right, which is the doubt that a gap leaves. If it is ahead, there is no
+    /// observation: a later correction of the clocks could not be told from a jump.
+    pub fn start_first(agreed_ms: u64, members_ms: Option<u64>) -> Option<Self> {
+        match members_ms.filter(|&time_ms| !is_same_time(time_ms, agreed_ms)) {
+            None => Some(Self::new(agreed_ms, 0)),
+            Some(time_ms) => (time_ms < agreed_ms).then_some(Self {
+                has_gap: true,
+                ..Self::new(time_ms, 0)
+            }),
         }
     }
 
@@ -59,10 +61,32 @@ impl ObservedTime {
         self.origin_unix_ms.saturating_add(self.elapsed_ms)
     }
 
-    /// Returns whether a node with `other` adopts `self`. The longer observation wins, so a node that
-    /// is new, or was down or paused, follows its siblings and does not mislead them.
-    pub fn supersedes(self, other: Self) -> bool {
-        (self.confirmation_count, self.elapsed_ms) > (other.confirmation_count, other.elapsed_ms)
+    /// Returns what a node with this observation keeps after it has seen `sibling`. The later confirmation wins,
+    /// and then the longer observation, so a node that is new, or was down or paused, follows its siblings.
+    ///
+    /// A gap never replaces a time that `agreed_ms` confirms, or may yet confirm. That time then supersedes `sibling`.
+    pub fn merge_sibling_time(self, sibling: Self, agreed_ms: Option<u64>) -> Self {
+        let get_rank = |time: Self| (time.confirmation_count, time.elapsed_ms);
+        if get_rank(sibling) <= get_rank(self) {
+            return self;
+        }
+        if self.has_gap || !sibling.has_gap {
+            return sibling;
+        }
+        match agreed_ms.map(|agreed_ms| is_same_time(agreed_ms, self.get_unix_ms())) {
+            None => self,
+            Some(false) => sibling,
+            Some(true) => {
+                // The sibling's count continues while its reply is in transit.
+                let elapsed_ms = sibling.elapsed_ms.saturating_add(MAX_CLOCK_DIFFERENCE_MS);
+                Self {
+                    confirmation_count: sibling.confirmation_count,
+                    origin_unix_ms: self.get_unix_ms().saturating_sub(elapsed_ms),
+                    elapsed_ms,
+                    has_gap: false,
+                }
+            }
+        }
     }
 
     /// Corrects the drift of the last `interval_ms` towards `agreed_ms`, unless that has jumped.
@@ -202,18 +226,44 @@ mod tests {
             })
         };
         let ahead_ms = TRUE_MS + DAY_MS;
-        let observed = ObservedTime::start_first(ahead_ms, Some(TRUE_MS));
+        let observed = ObservedTime::start_first(ahead_ms, Some(TRUE_MS)).unwrap();
         assert_eq!(
             observed.find_possible_times(read_clocks(ahead_ms)),
             Some(TRUE_MS..=ahead_ms)
         );
         assert_eq!(observed.find_possible_times(read_clocks(TRUE_MS)), None);
-        for members_ms in [None, Some(TRUE_MS - 1_000), Some(ahead_ms)] {
+        for members_ms in [None, Some(TRUE_MS - 1_000), Some(TRUE_MS + 1_000)] {
             assert_eq!(
                 ObservedTime::start_first(TRUE_MS, members_ms),
-                ObservedTime::new(TRUE_MS, 0)
+                Some(ObservedTime::new(TRUE_MS, 0))
             );
         }
+    }
+
+    #[test]
+    fn first_start_behind_the_running_members_begins_no_observation() {
+        assert_eq!(
+            ObservedTime::start_first(TRUE_MS - DAY_MS, Some(TRUE_MS)),
+            None
+        );
+    }
+
+    #[test]
+    fn confirmation_with_a_gap_replaces_only_a_time_that_the_clocks_contradict() {
+        let rebooted = ObservedTime {
+            has_gap: true,
+            elapsed_ms: 5_000,
+            ..ObservedTime::new(TRUE_MS - 60_000, 1)
+        };
+        let right = ObservedTime::new(TRUE_MS, 0);
+        let merged = right.merge_sibling_time(rebooted, Some(TRUE_MS));
+        assert_eq!((merged.get_unix_ms(), merged.has_gap), (TRUE_MS, false));
+        assert_eq!(rebooted.merge_sibling_time(merged, Some(TRUE_MS)), merged);
+        assert_eq!(right.merge_sibling_time(merged, Some(TRUE_MS)), merged);
+        assert_eq!(right.merge_sibling_time(rebooted, None), right);
+
+        let wrong = ObservedTime::new(TRUE_MS + DAY_MS, 0);
+        assert_eq!(wrong.merge_sibling_time(rebooted, Some(TRUE_MS)), rebooted);
     }
 
     #[test]

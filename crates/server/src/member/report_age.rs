@@ -7,7 +7,8 @@ use nilhaven_store::{MaxReportAge, Role};
 
 use super::node::Node;
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The member counts in no verdict until it has applied a new maximum.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Node {
     pub fn get_max_report_age(&self) -> MaxReportAge {

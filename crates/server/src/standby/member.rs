@@ -206,6 +206,7 @@ impl Driver {
         loop {
             self.update_leader_term();
             self.update_memory_limit();
+            (self.state).set_day_known(self.store_tasks.is_day_known(), read_monotonic());
             self.deliver_outputs();
             let next_timeout = convert_to_instant(self.state.get_next_timeout());
             tokio::select! {

@@ -65,6 +65,10 @@ impl StoreTasks {
         ))
     }
 
+    pub fn is_day_known(&self) -> bool {
+        self.store.get_unix_day().is_some()
+    }
+
     pub fn count_level_changes(&self) -> usize {
         self.store.count_level_changes()
     }
@@ -77,6 +81,9 @@ impl StoreTasks {
         let store = self.store.clone();
         match request {
             StoreRequest::ReadChanges { limit } => self.spawn_task(async move {
+                if store.get_unix_day().is_none() {
+                    return StoreReply::UnknownDay;
+                }
                 let changes = match store.read_changes(limit).await {
                     // This can last for hours, and the node's status names it.
                     Err(StoreError::UnknownLevels) => return StoreReply::UnknownLevels,
@@ -166,6 +173,7 @@ fn convert_changes(view: nilhaven_store::Changes) -> Changes {
             .map(|(buckets, label)| (buckets, label.and_then(|label| label.try_into().ok())))
             .collect(),
         unix_days: view.unix_days,
+        max_report_age_days: view.max_report_age_days,
         changes: (view.changes).map(|changes| changes.into_iter().map(convert_change).collect()),
     }
 }

@@ -74,6 +74,11 @@ impl AgeLimit {
         self.sweep.is_some() || (is_used && target.manifest_version > self.current.manifest_version)
     }
 
+    /// Returns the maximum in days that applies to all reports, or `None` during a sweep.
+    pub(crate) fn get_applied_days(&self) -> Option<Option<u32>> {
+        self.sweep.is_none().then_some(self.current.days)
+    }
+
     fn advance_sweep(&mut self, report_id: &str) {
         if let Some(sweep) = &mut self.sweep {
             report_id.clone_into(&mut sweep.last_report_id);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use nilhaven_scoring::ScorerConfig;
-use nilhaven_store::{BUCKET_COUNT, ReportState, Store};
+use nilhaven_store::{BUCKET_COUNT, MaxReportAge, ReportState, Store};
 
 use crate::harness::{
     Group, create_report, create_reports, look_up, look_up_level, save_with_retries,
@@ -139,6 +139,50 @@ async fn levels_and_shards_are_withheld_only_while_a_doubt_about_the_time_affect
         set_day_range(6, 14);
         group.wait_for_level(1, 1).await;
         assert_eq!(look_up_level(store, 0), Some(0));
+    }
+}
+
+#[tokio::test]
+async fn day_is_unknown_while_the_possible_times_span_a_midnight() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    for (range_ms, expected) in [
+        (DAY_MS..=2 * DAY_MS - 600_000, Some(1)),
+        (DAY_MS - 600_000..=DAY_MS, None),
+        (3 * DAY_MS..=3 * DAY_MS, Some(3)),
+        (DAY_MS..=i64::MAX, None),
+    ] {
+        store.set_time_range_source(Arc::new(move || Some(range_ms.clone())));
+        wait_until("the range applies", || {
+            store.refresh_time();
+            store.get_unix_day() == expected
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn levels_are_withheld_until_the_required_report_age_is_applied() {
+    let group = Group::start(1).await;
+    let (store, report) = (group.get_store(0), create_report("case-1", &[1]));
+    set_time(store, report.content.confirmed_at_ms + 400 * DAY_MS);
+    save_with_retries(store, vec![report]).await;
+    for (manifest_version, days, expected_level) in [(1, 365, 0), (2, 730, 1)] {
+        let days = Some(days);
+        store.require_report_age(days);
+        assert_eq!(look_up_level(store, 1), None);
+        wait_until("the store awaits the age", || store.awaits_report_age()).await;
+
+        let target = MaxReportAge {
+            manifest_version,
+            days,
+        };
+        store.apply_report_age(target).await.unwrap();
+        assert_eq!(wait_for_lookup(store, 1).await, expected_level);
+        assert_eq!(
+            store.read_changes(0).await.unwrap().max_report_age_days,
+            days
+        );
     }
 }
 

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{Operators, list_nodes};
-use crate::harness::{Api, TestCluster, build_report, wait_until};
+use crate::harness::{Api, TestCluster, build_query, build_report, wait_until};
 
 fn save_dated_report(api: &Api, node: &str, report_id: &str, age_days: i64) {
     let mut report = build_report(report_id, &["mule"]);
@@ -22,12 +22,18 @@ fn old_reports_stop_counting_live_and_covered_and_count_again_without_the_maximu
     }
     cluster.wait_for_flags("m00-0", "mule", 6, 3);
 
-    // m02 is down during the change, and follows it at its return.
+    // m02 is down during the change, so its cover, which has the report of 40 days, stops counting.
     cluster.wait_for_coverage("m02-0");
     cluster.kill_member("m02");
     nodes.retain(|name| !name.starts_with("m02"));
     operators.change_manifest(&cluster, "--max-report-age-days 30", &[], &nodes);
-    cluster.wait_for_flags("m00-0", "mule", 5, 2);
+    // Without m02 and its cohort, m00 has fewer than k members.
+    wait_until("a refusal for lack of m02", || {
+        let answer = cluster.query_once("m00-0", &build_query(&["mule"])).json;
+        (answer["cause"] == "too_few_responders")
+            .then_some(())
+            .ok_or(answer)
+    });
     cluster.restart_member("m02");
     cluster.wait_for_flags("m00-0", "mule", 6, 1);
     save_dated_report(&cluster, "m01-0", "case-2", 31);

@@ -14,7 +14,6 @@ use nilhaven_disputes::{
 use nilhaven_http::DetailsError;
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_protocol::message::Allowance;
-use nilhaven_scoring::convert_to_unix_day;
 
 use crate::member::node::Node;
 
@@ -33,7 +32,7 @@ impl Node {
     ) -> Result<FlagDetails, DetailsError> {
         let versions = self.manifests.get_versions();
         let manifest = &versions.get_newest().manifest;
-        if !manifest.allows_flag_details() {
+        if !manifest.allows_flag_details(self.member) {
             return Err(DetailsError::Disabled);
         }
         let token = (self.tokenize_reported(&[&identifier], Allowance::Live)).await?[0];
@@ -119,18 +118,19 @@ impl Node {
             &versions.get_newest().manifest,
         );
         if inquiry.manifest_version != newest.version
-            || !newest.allows_flag_details()
+            || !newest.allows_flag_details(self.member)
             || versions.awaits_approval()
         {
             return None;
         }
         let token = inquiry.unseal_token(&version.secrets.sealing_key)?;
+        // Whether or not the token is flagged, since a missing answer would otherwise show that.
+        let unix_day = self.store.get_unix_day()?;
         let unix_ms = self.store.get_unix_ms().ok()? as u64;
         let features = self.store.look_up_counted_features(unix_ms, token).ok()?;
         let facts = features.map_or_else(Facts::default, |features| Facts {
             is_flagged: true,
-            is_recent: u32::from(features.confirmed_unix_day()) + RECENT_DAYS
-                >= convert_to_unix_day(unix_ms),
+            is_recent: u32::from(features.confirmed_unix_day()) + RECENT_DAYS >= unix_day,
             category_mask: features.category_mask(),
         });
         Some(inquiry.mask_facts(token, facts, &version.secrets, &mut rand::rng()))

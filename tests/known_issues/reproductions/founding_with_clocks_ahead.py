@@ -1,0 +1,34 @@
+"""If all clocks are ahead at the consortium's founding, reports expire early by that error.
+
+In the control, the clocks jump after the first start.
+"""
+
+import importlib
+import sys
+import time
+
+from support.consortium import IS_CONTROL, REPOSITORY_DIRECTORY, VISIBILITY_DELAY_S, run_scenario
+from support.expiry import format_time
+from support.levels import get_sums, save_levels, wait_for_verdict
+
+CLOCK_ERROR_S = 600
+LIFETIME_S = 500
+
+
+def find_violation(consortium):
+    sys.path.append(str(REPOSITORY_DIRECTORY / "tools"))
+    wall_clocks = importlib.import_module("promise_check.wall_clocks")
+    clocks = wall_clocks.WallClocks(consortium.directory / "clocks")
+    consortium.node_environment = clocks.create_environment("all")
+    clocks.set_offset("all", 0 if IS_CONTROL else CLOCK_ERROR_S)
+    consortium.start_cluster(member_count=2, min_responders=2)
+    querier, owner = consortium.members
+    save_levels(owner, [4], expires_at=format_time(time.time() + LIFETIME_S))
+    time.sleep(VISIBILITY_DELAY_S)
+    clocks.set_offset("all", CLOCK_ERROR_S)
+    time.sleep(VISIBILITY_DELAY_S)
+    if get_sums(wait_for_verdict(querier, complete=True))[0] != 4:
+        return f"a complete verdict lacks reports that expire in {LIFETIME_S} s"
+
+
+run_scenario(find_violation)
