@@ -93,17 +93,9 @@ impl ManifestDirectory {
     }
 
     /// Durably stores `manifest`, for which [`Self::verify_candidate`] must have returned `true`.
-    pub fn store_verified(&self, manifest: &SignedManifest) -> Result<(), ConfigError> {
-        let (path, bytes) = (
-            self.get_file_path(manifest.manifest().version),
-            manifest.to_bytes(),
-        );
-        // The stored form is indented, so it can exceed a limit that the received form met.
-        if bytes.len() > MAX_MANIFEST_BYTES {
-            let cause = ManifestError::TooLarge(bytes.len());
-            return Err(ConfigError::Manifest { path, cause });
-        }
-        create_file(&path, &bytes, Access::Public)
+    fn store_verified(&self, manifest: &SignedManifest) -> Result<(), ConfigError> {
+        let path = self.get_file_path(manifest.manifest().version);
+        create_file(&path, &manifest.to_bytes(), Access::Public)
     }
 
     /// Returns `true` if `manifest` extends the chain, and `false` if it is already in it.
@@ -116,8 +108,25 @@ impl ManifestDirectory {
             }
             return Ok(false);
         }
-        self.verify_link(manifest, self.read_latest()?.as_ref())?;
+        self.verify_next(manifest, self.read_latest()?.as_ref())?;
         Ok(true)
+    }
+
+    /// Verifies that `manifest` can be stored after `previous`, or as a genesis.
+    pub fn verify_next(
+        &self,
+        manifest: &SignedManifest,
+        previous: Option<&SignedManifest>,
+    ) -> Result<(), ConfigError> {
+        self.verify_link(manifest, previous)?;
+        // The stored form is indented, so it can exceed a limit that the received form met.
+        match manifest.to_bytes().len() {
+            length if length > MAX_MANIFEST_BYTES => Err(ConfigError::Manifest {
+                path: self.get_file_path(manifest.manifest().version),
+                cause: ManifestError::TooLarge(length),
+            }),
+            _ => Ok(()),
+        }
     }
 
     fn verify_link(

@@ -15,6 +15,7 @@ mod manifest_approval;
 mod manifest_conflicts;
 mod manifest_delta;
 mod manifest_relay;
+mod manifest_writer;
 mod manifests;
 pub mod member;
 mod network;

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
 
 use anyhow::Context as _;
 use bytes::Bytes;
@@ -23,17 +24,21 @@ use crate::clock::read_monotonic;
 use crate::manifest_approval::ApprovalState;
 use crate::manifest_delta::VersionFile;
 use crate::manifest_relay::RelayLimits;
+use crate::manifest_writer::ManifestWriter;
 use crate::network::Network;
 
 /// A parser's error quotes the peer's text, so it is escaped and cut to this length in the log.
 const MAX_LOGGED_CHARACTERS: usize = 500;
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Opens the local organization's secrets in one version; `None` if the version does not name it.
 type SecretsOpener<S> = dyn Fn(&Manifest) -> anyhow::Result<Option<S>> + Send + Sync;
 
 /// The manifest versions of a node whose organization's secrets have type `S`.
 pub struct Manifests<S> {
-    directory: ManifestDirectory,
+    writer: Mutex<ManifestWriter>,
+    /// Whether a task repeats a failed write.
+    is_retrying: AtomicBool,
     open_secrets: Box<SecretsOpener<S>>,
     /// The signed file of each version, from version 1.
     files: Mutex<Vec<Arc<VersionFile>>>,
@@ -72,7 +77,8 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         let mut versions = Versions::new(first);
         opened.for_each(|version| versions.insert(version));
         let manifests = Arc::new(Self {
-            directory,
+            writer: Mutex::new(ManifestWriter::new(directory)),
+            is_retrying: AtomicBool::new(false),
             open_secrets: Box::new(open_secrets),
             files: Mutex::new(
                 chain
@@ -178,7 +184,8 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         }
     }
 
-    /// Verifies `file` against the chain, stores it durably and starts to use it.
+    /// Verifies `file` against the chain, stores it durably and starts to use it. A member node
+    /// uses it even if that write fails, and repeats the write.
     pub async fn install(self: &Arc<Self>, file: Bytes) -> Result<ManifestReceipt, ManifestError> {
         self.run_installation(move |manifests| manifests.install_blocking(&file))
             .await
@@ -205,8 +212,30 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             let _permit = permit;
             install(&manifests)
         });
-        task.await
-            .map_err(|error| ManifestError::NotSaved(error.to_string()))?
+        let result = (task.await).map_err(|error| ManifestError::NotSaved(error.to_string()))?;
+        if matches!(result, Err(ManifestError::NotSaved(_)))
+            && !self.is_retrying.swap(true, Ordering::Relaxed)
+        {
+            tokio::spawn(self.clone().retry_writes());
+        }
+        result
+    }
+
+    async fn retry_writes(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(SAVE_RETRY_INTERVAL).await;
+            let manifests = self.clone();
+            let task = tokio::task::spawn_blocking(move || {
+                // Under the lock, so that the failure of a later version starts another task.
+                let mut writer = manifests.writer.lock();
+                let is_saved = writer.save_versions().is_ok();
+                manifests.is_retrying.store(!is_saved, Ordering::Relaxed);
+                is_saved
+            });
+            if task.await.unwrap_or(true) {
+                return;
+            }
+        }
     }
 
     fn install_blocking(&self, file: &[u8]) -> Result<ManifestReceipt, ManifestError> {
@@ -225,10 +254,8 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             }
             _ => reject(error.into()),
         };
-        let is_new = self
-            .directory
-            .verify_candidate(&signed)
-            .map_err(convert_error)?;
+        let mut writer = self.writer.lock();
+        let is_new = writer.verify_candidate(&signed).map_err(convert_error)?;
         // Before the file is stored: a version whose secrets do not open would prevent a restart.
         let opened = open_version(
             signed.manifest(),
@@ -238,8 +265,10 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         )
         .map_err(reject)?;
         if is_new {
-            self.directory
-                .store_verified(&signed)
+            // An aggregator's attested disk must have every version under which it has voted.
+            let may_defer = self.approval.is_some();
+            writer
+                .add_version(&signed, may_defer)
                 .map_err(convert_error)?;
         }
         let installed = version > latest_version;
@@ -259,6 +288,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             }
             tracing::info!(version, "installed a manifest");
         }
+        writer.save_versions().map_err(convert_error)?;
         Ok(ManifestReceipt { version, installed })
     }
 
