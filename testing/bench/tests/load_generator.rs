@@ -246,8 +246,9 @@ fn missing_and_mismatched_answers_are_recorded() {
 #[test]
 fn shards_send_each_query_exactly_once() {
     let [(traffic, mut load), (_, other)] = [0, 1].map(|shard_index| {
+        // The nodes are as slow as on a busy machine, which must cause no hedge.
         run_against(
-            [Behavior::Answer; 3],
+            [Behavior::AnswerAfter(Duration::from_millis(100)); 3],
             &[],
             LoadOptions {
                 shard_index,
@@ -259,8 +260,6 @@ fn shards_send_each_query_exactly_once() {
     });
     assert!(!load.queries.is_empty() && !other.queries.is_empty());
     load.merge(other);
-    // A failed probe causes a hedge whatever `client_hedge_ms` is, and its response has a further record.
-    load.queries.retain(|record| record.is_first);
     load.queries.sort_by_key(|record| record.arrival.sequence);
     assert!(
         load.queries

@@ -50,8 +50,13 @@ impl MemberClient {
         let nodes = endpoints
             .iter()
             .map(|endpoint| NodeClient::new(endpoint, version));
+        // A hedge delay that outlasts a request disables hedges, which a failed probe would advance.
+        let probe_delay = match hedge_delay > REQUEST_TIMEOUT {
+            true => hedge_delay,
+            false => DEFAULT_PROBE_DELAY,
+        };
         Ok(Self {
-            pool: NodePool::new(nodes.collect::<Result<_, _>>()?, DEFAULT_PROBE_DELAY),
+            pool: NodePool::new(nodes.collect::<Result<_, _>>()?, probe_delay),
             query_policy: RetryPolicy {
                 timeout: (hedge_delay * endpoints.len() as u32)
                     .clamp(RetryPolicy::FOR_QUERIES.timeout, REQUEST_TIMEOUT),
