@@ -18,7 +18,6 @@ from port_ranges import reserve_ports
 SCRIPT_DIRECTORY = Path(__file__).parent / "reproductions"
 CORES_PER_SCRIPT = 2
 SCRIPT_TIMEOUT_S = 300
-SETUP_ATTEMPT_COUNT = 3
 
 
 class PromiseViolation(Exception):
@@ -90,14 +89,12 @@ def run_script(path):
 
 def check_script(path):
     """Returns if the promise holds. Python's status 1 after an exception is a SetupFailure."""
-    for _ in range(SETUP_ATTEMPT_COUNT):
-        status, output = run_script(path)
-        last_line = output.rpartition("\n")[2]
-        if status == 0 and last_line.startswith("ok: "):
-            return
-        if status == 1 and last_line.startswith("BUG: "):
-            raise PromiseViolation(output)
-    raise SetupFailure(f"the last of {SETUP_ATTEMPT_COUNT} runs had status {status}:\n{output}")
+    status, output = run_script(path)
+    last_line = output.rpartition("\n")[2]
+    if status == 1 and last_line.startswith("BUG: "):
+        raise PromiseViolation(output)
+    if status != 0 or not last_line.startswith("ok: "):
+        raise SetupFailure(f"the script had status {status}:\n{output}")
 
 
 @pytest.fixture(scope="module")

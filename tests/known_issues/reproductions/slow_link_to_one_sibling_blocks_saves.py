@@ -37,8 +37,8 @@ def find_violation(consortium):
         time.sleep(0.2)
     is_leader_unchanged = is_leader(leader)
     print(f"{statuses.count(503)} of {len(statuses)} saves got 503; {is_leader_unchanged=}")
-    if statuses.count(503) > len(statuses) / 2:
-        return f"most saves get 503, from {HANDOVER_TIMEOUT_S} s after one link became slow"
+    if 503 in statuses:
+        return f"saves get 503, from {HANDOVER_TIMEOUT_S} s after one link became slow"
 
 
 run_scenario(find_violation)
