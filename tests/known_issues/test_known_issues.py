@@ -38,8 +38,6 @@ REPRODUCTIONS = [
     # The longest scripts start first.
     pytest.param("near_coordinator_misses_deadline"),  # Fixed, so its promise must hold.
     expect_failure("expired_report_of_covered_member"),
-    # The spent budget depends on which batches overlap.
-    expect_failure("repeated_identifiers_pass_budget_check", is_race=True),
     expect_failure("rolling_restart_omits_members", is_race=True),
     expect_failure("founding_with_clocks_ahead"),
     expect_failure("founding_with_clocks_behind"),
@@ -57,6 +55,7 @@ REPRODUCTIONS = [
     pytest.param("holders_with_unconfirmed_time"),
     pytest.param("first_start_with_clocks_ahead"),
     pytest.param("isolated_node_accepts_revoked_token"),
+    pytest.param("repeated_identifiers_pass_budget_check"),
     pytest.param("short_outage_stops_other_committees"),
 ]
 

@@ -63,6 +63,7 @@ define_actions! {
     RestoreDisputes = "restore_disputes";
     RecordOutcomes = "record_outcomes";
     RestoreStatistics = "restore_statistics";
+    RestoreAudit = "restore_audit";
 }
 
 /// One request, as a node hands it to the store.
@@ -106,6 +107,9 @@ pub struct AuditEntry {
     pub report_count: u32,
     /// A keyed hash of each of those IDs, as 16 hexadecimal digits. It is empty for an export.
     pub report_tags: String,
+    /// If the entry was restored from a backup, its position in the log that first recorded it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_from: Option<AuditPosition>,
     /// The `hash` of the preceding entry.
     pub previous_hash: AuditHash,
     /// The result of [`Self::compute_hash`].

@@ -6,6 +6,7 @@
 mod admin;
 mod approval;
 mod audit;
+mod backup;
 mod backup_key;
 mod coverage;
 mod dispute;
@@ -40,6 +41,10 @@ pub use approval::{Approval, ApprovalAction, ApprovalList, ApprovalRequest};
 pub use audit::{
     AuditAction, AuditChainError, AuditEntry, AuditEvent, AuditHash, AuditPage, AuditPosition,
     AuditPruning, AuditPruningReceipt, AuditQuery, REASON_HEADER,
+};
+pub use backup::{
+    AuditRestore, AuditRestoreReceipt, BACKUP_VERSION, BackupCheck, BackupCheckReceipt,
+    CHECKSUM_SEPARATOR,
 };
 pub use backup_key::{BackupKey, BackupKeyRequest};
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};

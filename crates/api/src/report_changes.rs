@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ReportPage;
+use crate::{EncryptedDisputes, ReportPage, StatisticsRow};
 
 /// Where a page of changes ends, and what else has changed in it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,8 +13,10 @@ pub struct ChangeSummary {
     pub contiguous: bool,
     /// Whether the member has later changes already.
     pub has_more: bool,
-    /// Whether an own or incoming dispute may have changed.
-    pub disputes_changed: bool,
+    /// The own and incoming disputes that may have changed.
+    pub disputes: Vec<EncryptedDisputes>,
+    /// The counts and outcomes that may have changed.
+    pub statistics: Vec<StatisticsRow>,
     /// Whether an API token may have changed.
     pub tokens_changed: bool,
 }

@@ -12,7 +12,8 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    ClientConfig, ClientError, ConfigError, NodeClient, RetryPolicy, create_query_id,
+    ClientConfig, ClientError, ConfigError, DEFAULT_PROBE_DELAY, NodeClient, RetryPolicy,
+    create_query_id,
     failover::{CallOptions, Disposition, NodePool, is_transient_status},
     request::Request,
 };
@@ -81,6 +82,16 @@ impl Client {
     /// Returns a client for each node, in the order of [`ClientConfig::urls`].
     pub fn nodes(&self) -> &[NodeClient] {
         &self.nodes
+    }
+
+    /// Returns a client for each node, on the same connections, that retries its calls only there.
+    pub fn split_by_node(&self) -> Vec<Self> {
+        let create_client = |node: &NodeClient| Self {
+            nodes: [node.clone()].into(),
+            pool: Arc::new(NodePool::new(vec![node.clone()], DEFAULT_PROBE_DELAY)),
+            ..self.clone()
+        };
+        self.nodes.iter().map(create_client).collect()
     }
 
     /// Queries `identifiers` under a new query ID.

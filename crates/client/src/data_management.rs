@@ -111,6 +111,24 @@ impl Client {
             .await
     }
 
+    /// Adds the entries of a backup that the member's audit log lacks.
+    pub async fn restore_audit_entries(
+        &self,
+        restore: &nilhaven_api::AuditRestore,
+    ) -> Result<nilhaven_api::AuditRestoreReceipt, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/audit-restores").with_json(restore))
+            .await
+    }
+
+    /// Asks whether the member has a part of a backup.
+    pub async fn check_backup(
+        &self,
+        check: &nilhaven_api::BackupCheck,
+    ) -> Result<nilhaven_api::BackupCheckReceipt, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/backup-checks").with_json(check))
+            .await
+    }
+
     /// Returns the key of the backup with `key_id`, or else a new one.
     pub async fn fetch_backup_key(&self, key_id: Option<String>) -> Result<BackupKey, ClientError> {
         let request = Request::new(Method::POST, "v1/backup-keys");
@@ -175,7 +193,8 @@ impl Client {
 
     /// Returns the member's API tokens with the hashes of their secrets.
     pub async fn back_up_tokens(&self) -> Result<TokenBackup, ClientError> {
-        self.execute(Request::new(Method::GET, "v1/token-backup"))
+        let request = Request::new(Method::GET, "v1/token-backup");
+        self.execute(request.with_parameter("backup_version", nilhaven_api::BACKUP_VERSION))
             .await
     }
 

@@ -264,8 +264,32 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
     }
 
     /// Returns, for each of `saved` that has a report, a string with which a restore can skip the OPRF.
-    fn prove_tokens(&self, _saved: &[SavedReport]) -> Vec<String> {
-        Vec::new()
+    fn prove_tokens(
+        &self,
+        _saved: &[SavedReport],
+    ) -> impl Future<Output = Result<Vec<String>, Unavailable>> + Send {
+        async { Ok(Vec::new()) }
+    }
+
+    /// Returns whether the store is behind, after a check that is in progress.
+    fn is_behind(&self) -> impl Future<Output = bool> + Send {
+        async { false }
+    }
+
+    /// Appends the entries that the audit log lacks. Returns whether they are this member's; no others are added.
+    fn restore_audit_entries(
+        &self,
+        _restore: nilhaven_api::AuditRestore,
+    ) -> impl Future<Output = Result<bool, ReportError>> + Send {
+        async { Ok(false) }
+    }
+
+    /// Returns whether the member has this part of a backup.
+    fn check_backup(
+        &self,
+        _check: nilhaven_api::BackupCheck,
+    ) -> impl Future<Output = Result<bool, Unavailable>> + Send {
+        async { Ok(false) }
     }
 
     /// Restores the scoring service's level for each report ID and identifier. Returns whether the

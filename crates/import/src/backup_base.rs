@@ -1,29 +1,30 @@
 //! The full backup against which a differential one is written.
 
-use std::{collections::HashSet, path::Path};
+use std::collections::HashSet;
 
-use nilhaven_client::Client;
+use nilhaven_api::AuditPosition;
 
 use crate::{
     ImportError,
-    backup_file::{BackupFile, BackupReader, Entry, Line, create_damage_error},
+    backup_file::{BackupFile, BackupReader, Entry, Line, LineKind, create_damage_error},
+    backup_statistics::RowCursor,
 };
 
 /// The lines of a base's reports, or those of its retractions. Each kind is in ascending order of ID.
 struct LineCursor {
     reader: BackupReader,
     lines: std::vec::IntoIter<Line>,
-    is_retracted: bool,
+    kind: LineKind,
     /// The next ID, and its line.
     next: Option<(String, Vec<u8>)>,
 }
 
 impl LineCursor {
-    fn open(file: &BackupFile, is_retracted: bool) -> Result<Self, ImportError> {
+    fn open(file: &BackupFile, kind: LineKind) -> Result<Self, ImportError> {
         let mut cursor = Self {
             reader: BackupReader::open(file)?,
             lines: Default::default(),
-            is_retracted,
+            kind,
             next: None,
         };
         cursor.next = cursor.read_entry()?;
@@ -34,15 +35,12 @@ impl LineCursor {
     fn read_entry(&mut self) -> Result<Option<(String, Vec<u8>)>, ImportError> {
         loop {
             let Some((line, bytes)) = self.lines.next() else {
-                match self.reader.read_batch()? {
+                match self.reader.read_batch(&[self.kind])? {
                     Some(lines) => self.lines = lines.into_iter(),
                     None => return Ok(None),
                 }
                 continue;
             };
-            if bytes.starts_with(br#"{"retracted""#) != self.is_retracted {
-                continue;
-            }
             return match serde_json::from_slice(&bytes) {
                 Ok(Entry::Report(entry)) => Ok(Some((entry.report.report_id, bytes))),
                 Ok(Entry::Retracted(report_id)) => Ok(Some((report_id, bytes))),
@@ -58,21 +56,24 @@ impl LineCursor {
 pub(crate) struct BaseBackup {
     /// See [`BackupFile::id`].
     pub id: String,
+    pub audit_head: Option<AuditPosition>,
+    pub statistics: RowCursor,
     cursors: [LineCursor; 2],
 }
 
 impl BaseBackup {
-    pub async fn open(client: &Client, path: &Path) -> Result<Self, ImportError> {
-        let file = BackupFile::open(client, path, None).await?;
-        if file.base_id.is_some() {
-            return Err(ImportError::BaseNotFull(path.to_owned()));
+    pub fn open(file: &BackupFile) -> Result<Self, ImportError> {
+        if file.header.base_id.is_some() {
+            return Err(ImportError::BaseNotFull(file.path.clone()));
         }
         Ok(Self {
             cursors: [
-                LineCursor::open(&file, false)?,
-                LineCursor::open(&file, true)?,
+                LineCursor::open(file, LineKind::Report)?,
+                LineCursor::open(file, LineKind::Retraction)?,
             ],
-            id: file.id,
+            statistics: RowCursor::open(file)?,
+            audit_head: file.header.audit_head,
+            id: file.id.clone(),
         })
     }
 

@@ -5,6 +5,7 @@
 
 use std::io::{self, BufRead, Read, Write};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use nilhaven_client::{Client, ClientError};
 use nilhaven_crypto::storage::{Cipher, DataKey, DataKeyId, KeyPurpose, StorageKeys, TAG_BYTES};
 
@@ -28,12 +29,40 @@ pub(crate) async fn find_backup_key(
     if let Some(keys) = keys {
         return (keys.derive_data_key(KeyPurpose::Backup, &id)).map_err(|_| missing_key);
     }
-    match client.fetch_backup_key(Some(id.to_hex())).await {
+    let fetch_key = async |client: Client| match client.fetch_backup_key(Some(id.to_hex())).await {
         Err(ClientError::Problem { problem, .. }) if problem.field.as_deref() == Some("key_id") => {
-            Err(missing_key)
+            Ok(None)
         }
-        result => parse_key(&result?.key),
+        result => result.map(Some),
+    };
+    parse_key(
+        &try_each_node(client, fetch_key)
+            .await?
+            .ok_or(missing_key)?
+            .key,
+    )
+}
+
+/// Makes `call` at any node, and if that returns `None`, at every node until one returns a value.
+/// During a rotation, only some nodes have the newest storage key.
+pub(crate) async fn try_each_node<T>(
+    client: &Client,
+    call: impl AsyncFn(Client) -> Result<Option<T>, ClientError>,
+) -> Result<Option<T>, ClientError> {
+    let mut result = Ok(call(client.clone()).await?);
+    if matches!(result, Ok(None)) && client.nodes().len() > 1 {
+        let clients = client.split_by_node().into_iter();
+        let mut calls = FuturesUnordered::from_iter(clients.map(|client| call(client)));
+        while let Some(node_result) = calls.next().await {
+            match node_result {
+                Ok(Some(value)) => return Ok(Some(value)),
+                Ok(None) => {}
+                // That node may be the one with the key.
+                Err(error) => result = Err(error),
+            }
+        }
     }
+    result
 }
 
 fn parse_key(text: &str) -> Result<DataKey, ImportError> {

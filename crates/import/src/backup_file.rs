@@ -3,11 +3,13 @@
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use jiff::Timestamp;
-use nilhaven_api::{EncryptedDisputes, StatisticsRestore};
+use nilhaven_api::{AuditEntry, AuditPosition, EncryptedDisputes, StatisticsRestore};
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::{DataKey, DataKeyId, StorageKeys};
 use serde::{Deserialize, Serialize};
@@ -21,12 +23,12 @@ use crate::{
 };
 
 /// Version of the backup format.
-pub const BACKUP_VERSION: u32 = 3;
+pub const BACKUP_VERSION: u32 = nilhaven_api::BACKUP_VERSION;
 pub(crate) const FORMAT_NAME: &str = "nilhaven-backup";
-/// Exceeds the largest page of disputes, which names 1,000 reports twice, in hexadecimal.
-const MAX_LINE_BYTES: u64 = 2 << 20;
-
-const STATISTICS_PREFIX: &[u8] = br#"{"statistics""#;
+/// Exceeds the largest page of disputes that release 0.6.0 wrote, of 6.5 MB.
+pub(crate) const MAX_LINE_BYTES: u64 = 8 << 20;
+/// A batch ends with the line that reaches this size.
+const BATCH_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -48,6 +50,18 @@ pub(crate) struct Header {
     /// In the directory of `backup --follow`, the position up to which the files so far have every change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<String>,
+    /// In that directory, the [`BackupFile::id`] of the previous file. Like the next fields, it is new in version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous_id: Option<String>,
+    /// See [`nilhaven_api::TokenBackup::owner`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
+    /// See [`nilhaven_api::StoreState::history_id`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_id: Option<String>,
+    /// The last entry of the audit log that this file, its base or a previous file has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub audit_head: Option<AuditPosition>,
 }
 
 /// A line after the header.
@@ -59,10 +73,41 @@ pub(crate) enum Entry {
     Retracted(String),
     /// These lines follow all reports. A differential backup has all of them too.
     Disputes(EncryptedDisputes),
-    /// These lines follow the disputes. A differential backup has all of them too.
+    /// These lines follow the disputes, in the order of the rows' keys.
     Statistics(StatisticsRestore),
+    /// These lines follow the statistics, in the order of the log.
+    Audit(Box<AuditEntry>),
     /// The last line: the hash of all preceding bytes, in hexadecimal.
     Blake3(String),
+}
+
+/// The variant of an [`Entry`], which is known without parsing its line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum LineKind {
+    Report,
+    Retraction,
+    Disputes,
+    Statistics,
+    Audit,
+}
+
+impl LineKind {
+    /// A line of no known kind is a report, whose parser names the damage.
+    pub fn from_line(bytes: &[u8]) -> Self {
+        let prefixes = [
+            (&br#"{"retracted""#[..], Self::Retraction),
+            (br#"{"disputes""#, Self::Disputes),
+            (br#"{"statistics""#, Self::Statistics),
+            (br#"{"audit""#, Self::Audit),
+        ];
+        (prefixes.into_iter())
+            .find(|(prefix, _)| bytes.starts_with(prefix))
+            .map_or(Self::Report, |(_, kind)| kind)
+    }
+}
+
+pub(crate) fn parse_entry((line, bytes): &Line) -> Result<Entry, ImportError> {
+    serde_json::from_slice(bytes).map_err(|_| create_damage_error(*line, "expected an entry"))
 }
 
 /// A line's number and bytes.
@@ -78,13 +123,37 @@ fn parse_header(line: &[u8]) -> Option<Header> {
         .filter(|header| header.format == FORMAT_NAME)
 }
 
-/// Opens the backup at `path`, and returns the file after its header, and that header.
-fn read_header(path: &Path) -> Result<(BufReader<File>, Vec<u8>, Header), ImportError> {
+/// Reads a shared file at an offset of its own.
+struct FileCursor {
+    file: Arc<File>,
+    offset: u64,
+}
+
+impl Read for FileCursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.file.read_at(buffer, self.offset)?;
+        self.offset += byte_count as u64;
+        Ok(byte_count)
+    }
+}
+
+fn open_regular_file(path: &Path) -> Result<Arc<File>, ImportError> {
     let metadata = path.metadata().map_err(ImportError::for_file(path))?;
     if !metadata.is_file() {
         return Err(ImportError::NotRegularFile(path.to_owned()));
     }
-    let mut input = BufReader::new(File::open(path).map_err(ImportError::for_file(path))?);
+    Ok(File::open(path)
+        .map_err(ImportError::for_file(path))?
+        .into())
+}
+
+fn compute_file_id(header_bytes: &[u8]) -> String {
+    blake3::hash(header_bytes).to_hex().to_string()
+}
+
+/// Returns `file` after its header, and that header.
+fn read_header(file: Arc<File>) -> Result<(BufReader<FileCursor>, Vec<u8>, Header), ImportError> {
+    let mut input = BufReader::with_capacity(64 << 10, FileCursor { file, offset: 0 });
     let (mut bytes, mut line) = (Vec::new(), input.by_ref().take(MAX_LINE_BYTES));
     line.read_until(b'\n', &mut bytes)
         .map_err(ImportError::Read)?;
@@ -100,10 +169,10 @@ pub(crate) struct BackupFile {
     pub path: PathBuf,
     /// The hash of the header, which has the time of the backup and its random key ID.
     pub id: String,
-    pub base_id: Option<String>,
-    pub position: Option<String>,
-    pub token_proof_key: Option<String>,
+    pub header: Header,
     key: Option<DataKey>,
+    /// While it is open, every reader gets the same contents, even if `path` is replaced.
+    handle: Option<Arc<File>>,
 }
 
 impl BackupFile {
@@ -113,7 +182,8 @@ impl BackupFile {
         path: &Path,
         keys: Option<&StorageKeys>,
     ) -> Result<Self, ImportError> {
-        let (_, bytes, header) = read_header(path)?;
+        let handle = open_regular_file(path)?;
+        let (_, bytes, header) = read_header(handle.clone())?;
         let key = match header.key_id.as_deref().map(DataKeyId::from_hex) {
             Some(Some(id)) => Some(find_backup_key(client, keys, id).await?),
             Some(None) => return Err(create_damage_error(1, "key_id is malformed")),
@@ -122,12 +192,16 @@ impl BackupFile {
         let path = path.to_owned();
         Ok(Self {
             path,
-            id: blake3::hash(&bytes).to_hex().to_string(),
-            base_id: header.base_id,
-            position: header.position,
-            token_proof_key: header.token_proof_key,
+            id: compute_file_id(&bytes),
+            header,
             key,
+            handle: Some(handle),
         })
+    }
+
+    /// Frees the file descriptor. A reader then fails if the file has been replaced.
+    pub fn close_handle(&mut self) {
+        self.handle = None;
     }
 }
 
@@ -154,15 +228,15 @@ pub(crate) struct BackupReader {
     line: u64,
     is_finished: bool,
     pub token_line: Option<TokenLine>,
-    /// Those that [`Self::read_batch`] has passed.
-    pub disputes: Vec<EncryptedDisputes>,
-    /// Whether [`Self::read_batch`] has passed any statistics.
-    pub has_statistics: bool,
 }
 
 impl BackupReader {
     pub fn open(file: &BackupFile) -> Result<Self, ImportError> {
-        let (input, bytes, header) = read_header(&file.path)?;
+        let handle = (file.handle.clone()).map_or_else(|| open_regular_file(&file.path), Ok)?;
+        let (input, bytes, header) = read_header(handle)?;
+        if compute_file_id(&bytes) != file.id {
+            return Err(ImportError::BackupReplaced(file.path.clone()));
+        }
         let mut reader = Self {
             input: match &file.key {
                 Some(key) => Box::new(BufReader::new(DecryptingReader::new(input, &bytes, key))),
@@ -172,8 +246,6 @@ impl BackupReader {
             line: 1,
             is_finished: false,
             token_line: None,
-            disputes: Vec::new(),
-            has_statistics: false,
         };
         reader.hasher.update(&bytes);
         if header.has_tokens || header.version == 2 {
@@ -195,55 +267,37 @@ impl BackupReader {
         Ok(bytes)
     }
 
-    /// Returns the next line that is a valid entry, without verifying the checksum.
-    pub fn read_unverified_entry(&mut self) -> Result<Option<Entry>, ImportError> {
+    /// Returns the next line that is a valid entry of `kind`, without verifying the checksum.
+    pub fn read_unverified_entry(&mut self, kind: LineKind) -> Result<Option<Entry>, ImportError> {
         loop {
             let bytes = match self.read_line(MAX_LINE_BYTES) {
                 Err(ImportError::DamagedBackup { .. }) => continue,
                 result => result?,
             };
-            match serde_json::from_slice(&bytes) {
-                Ok(entry) => return Ok(Some(entry)),
-                Err(_) if bytes.is_empty() => return Ok(None),
-                Err(_) => {}
-            }
-        }
-    }
-
-    /// Returns the next line of statistics of a file whose checksum has been verified.
-    pub fn read_statistics(&mut self) -> Result<Option<StatisticsRestore>, ImportError> {
-        loop {
-            let bytes = self.read_line(MAX_LINE_BYTES)?;
             if bytes.is_empty() {
                 return Ok(None);
-            } else if bytes.starts_with(STATISTICS_PREFIX) {
-                return match serde_json::from_slice(&bytes) {
-                    Ok(Entry::Statistics(restore)) => Ok(Some(restore)),
-                    _ => Err(create_damage_error(
-                        self.line,
-                        "expected rows of statistics",
-                    )),
-                };
+            }
+            if LineKind::from_line(&bytes) == kind
+                && let Ok(entry) = serde_json::from_slice(&bytes)
+                && !matches!(entry, Entry::Blake3(_))
+            {
+                return Ok(Some(entry));
             }
         }
     }
 
-    pub fn read_batch(&mut self) -> Result<Option<Vec<Line>>, ImportError> {
-        let mut lines = Vec::new();
-        while !self.is_finished && lines.len() < BATCH_IDENTIFIERS {
+    /// Returns the next lines that have one of `kinds`.
+    pub fn read_batch(&mut self, kinds: &[LineKind]) -> Result<Option<Vec<Line>>, ImportError> {
+        let (mut lines, mut byte_count) = (Vec::new(), 0);
+        while !self.is_finished && lines.len() < BATCH_IDENTIFIERS && byte_count < BATCH_BYTES {
             let bytes = self.read_line(MAX_LINE_BYTES)?;
             let remaining =
                 (self.input.fill_buf()).map_err(|error| convert_read_error(error, self.line))?;
             self.is_finished = remaining.is_empty();
             if !self.is_finished {
                 self.hasher.update(&bytes);
-                if bytes.starts_with(br#"{"disputes""#)
-                    && let Ok(Entry::Disputes(disputes)) = serde_json::from_slice(&bytes)
-                {
-                    self.disputes.push(disputes);
-                } else if bytes.starts_with(STATISTICS_PREFIX) {
-                    self.has_statistics = true;
-                } else {
+                if kinds.contains(&LineKind::from_line(&bytes)) {
+                    byte_count += bytes.len();
                     lines.push((self.line, bytes));
                 }
                 continue;

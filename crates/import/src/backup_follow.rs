@@ -1,6 +1,6 @@
 //! A directory of backups that follows the member's changes (journal/design/following-backups.md).
 //!
-//! Its files are numbered from 1, and are restored in that order. The first is a full backup, and the
+//! Its files are numbered from 1, and each names the previous one. The first is a full backup, and the
 //! others are differential to it. A *segment* has only the changes since the previous file. Where the
 //! member no longer has those, the file has all differences instead.
 
@@ -13,22 +13,24 @@ use std::{
     time::Duration,
 };
 
-use nilhaven_api::ReportChanges;
+use nilhaven_api::{AuditEntry, AuditPosition, ReportChanges, StatisticsRow};
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::{DataKey, StorageKeys};
 
 use crate::{
     AtomicFile, BackupEncryption, BackupOptions, BackupSummary, ImportError,
-    backup::write_entries,
-    backup_file::{BackupFile, Entry, Header},
+    backup::{Continuation, write_entries},
+    backup_audit::fetch_audit_page,
+    backup_file::{BACKUP_VERSION, BackupFile, Entry, Header},
+    backup_statistics::{RowKey, write_statistics_lines},
     backup_tokens::TokenLine,
-    backup_writer::{BackupWriter, create_header, fetch_dispute_lines, list_entries},
+    backup_writer::{BackupWriter, create_header, list_entries},
     output::write_json_line,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The last segment is replaced at each change, until it has this size.
-const SEGMENT_BYTES: usize = 1 << 20;
+const SEGMENT_BYTES: u64 = 1 << 20;
 const EXTENSION: &str = ".backup";
 
 /// What [`follow_backup`] reports.
@@ -66,7 +68,7 @@ fn count_files(directory: &Path) -> Result<usize, ImportError> {
     }
 }
 
-/// Returns the files of `directory`, in the order of their restore.
+/// Returns the files of `directory`, from the oldest.
 pub(crate) async fn open_followed_backups(
     client: &Client,
     directory: &Path,
@@ -75,8 +77,15 @@ pub(crate) async fn open_followed_backups(
     let mut files = Vec::<BackupFile>::new();
     for number in 1..=count_files(directory)? {
         let file = BackupFile::open(client, &get_file_path(directory, number), keys).await?;
-        if file.base_id.as_ref() != files.first().map(|first| &first.id) {
+        if file.header.base_id.as_ref() != files.first().map(|first| &first.id) {
             return Err(ImportError::ForeignFollowedBackup(file.path));
+        }
+        if let Some(previous) = files.last_mut() {
+            if (file.header.previous_id.as_ref()).is_some_and(|id| *id != previous.id) {
+                return Err(ImportError::OutdatedFollowedBackup(previous.path.clone()));
+            }
+            // A running follower replaces only the last file.
+            previous.close_handle();
         }
         files.push(file);
     }
@@ -95,36 +104,53 @@ struct Segment {
     /// Every version of the file has this key. The cipher tolerates the repeated nonces.
     key: Option<DataKey>,
     token_line: Option<TokenLine>,
-    /// The newest line of each report ID.
-    lines: BTreeMap<String, Vec<u8>>,
+    /// The line of each report ID and revision. A retraction has revision 0, and replaces the others.
+    report_lines: BTreeMap<(String, u64), Vec<u8>>,
     dispute_lines: Vec<u8>,
+    statistics_rows: BTreeMap<(RowKey, u64), StatisticsRow>,
+    audit_lines: Vec<u8>,
+    /// The size of the file's last version.
+    byte_count: u64,
 }
 
 impl Segment {
-    async fn add_changes(
+    fn add_changes(
         &mut self,
-        client: &Client,
-        ReportChanges { summary, mut page }: ReportChanges,
+        ReportChanges { summary, page }: ReportChanges,
+        audit_entries: Vec<AuditEntry>,
+        encryption: BackupEncryption,
     ) -> Result<(), ImportError> {
-        if summary.tokens_changed {
-            self.token_line = Some(TokenLine::fetch(client).await?);
-        }
-        if summary.disputes_changed {
-            self.dispute_lines = fetch_dispute_lines(client).await?;
-        }
-        if self.key.is_none() {
-            page.token_proofs.clear();
-        }
-        for entry in list_entries(page) {
+        for entry in list_entries(page, encryption) {
             let mut line = Vec::new();
             write_json_line(&mut line, &entry)?;
-            match entry {
-                Entry::Report(entry) => self.lines.insert(entry.report.report_id, line),
-                Entry::Retracted(report_id) => self.lines.insert(report_id, line),
-                Entry::Disputes(_) | Entry::Statistics(_) | Entry::Blake3(_) => None,
+            if let Entry::Report(entry) = entry {
+                let key = (entry.report.report_id, entry.report.revision);
+                self.report_lines.insert(key, line);
+            } else if let Entry::Retracted(report_id) = entry {
+                let keys = (report_id.clone(), 0)..=(report_id.clone(), u64::MAX);
+                (self.report_lines.extract_if(keys, |_, _| true)).for_each(drop);
+                self.report_lines.insert((report_id, 0), line);
+            }
+        }
+        for disputes in summary.disputes {
+            write_json_line(&mut self.dispute_lines, &Entry::Disputes(disputes))?;
+        }
+        for row in summary.statistics {
+            let revision = match &row {
+                StatisticsRow::Outcome(record) => record.revision,
+                StatisticsRow::Counts { .. } => 0,
             };
+            (self.statistics_rows).insert((RowKey::from_row(&row), revision), row);
+        }
+        for entry in audit_entries {
+            self.header.audit_head = Some(entry.get_position());
+            write_json_line(&mut self.audit_lines, &Entry::Audit(entry.into()))?;
         }
         self.header.position = Some(summary.position);
+        Ok(())
+    }
+
+    fn write_file(&mut self) -> Result<(), ImportError> {
         let mut file = AtomicFile::create(&self.path)?;
         let mut writer = BackupWriter::start(
             &mut file,
@@ -132,15 +158,17 @@ impl Segment {
             self.key.as_ref(),
             self.token_line.as_ref(),
         )?;
-        for lines in self.lines.values().chain([&self.dispute_lines]) {
+        for lines in self.report_lines.values().chain([&self.dispute_lines]) {
             writer.write_lines(lines)?;
         }
+        let rows = Vec::from_iter(self.statistics_rows.values().cloned());
+        write_statistics_lines(&mut writer, &rows)?;
+        writer.write_lines(&self.audit_lines)?;
         writer.finish()?;
-        file.commit()
-    }
-
-    fn is_full(&self) -> bool {
-        self.lines.values().map(Vec::len).sum::<usize>() + self.dispute_lines.len() >= SEGMENT_BYTES
+        file.commit()?;
+        let metadata = self.path.metadata();
+        self.byte_count = metadata.map_err(ImportError::for_file(&self.path))?.len();
+        Ok(())
     }
 }
 
@@ -150,6 +178,8 @@ struct Follower<'a> {
     encryption: BackupEncryption,
     /// The directory has every change up to it. `None` until it has been read from the last file.
     position: Option<String>,
+    /// The directory has the audit log up to it.
+    audit_head: AuditPosition,
     segment: Option<Segment>,
 }
 
@@ -159,49 +189,83 @@ impl Follower<'_> {
         &mut self,
         on_event: &mut impl FnMut(FollowEvent),
     ) -> Result<bool, ImportError> {
-        if self.position.is_none() {
-            self.position = match count_files(self.directory)? {
-                0 => None,
-                number => self.open_file(number).await?.position,
-            };
+        if self.position.is_none()
+            && let Some(BackupFile { header, .. }) = self.open_last_file().await?
+        {
+            self.audit_head = header.audit_head.unwrap_or_default();
+            // The segments of earlier versions lack outcomes.
+            self.position = header.position.filter(|_| header.version == BACKUP_VERSION);
         }
         let after = self.position.as_deref().unwrap_or_default();
         let changes = self.client.list_report_changes(after).await?;
-        let (summary, page) = (changes.summary.clone(), &changes.page);
+        let (summary, page) = (&changes.summary, &changes.page);
         if !summary.contiguous {
-            self.segment = None;
+            (self.segment, self.position) = (None, None);
             self.catch_up(&summary.position, on_event).await?;
-        } else if summary.tokens_changed
-            || summary.disputes_changed
-            || page.reports.len() + page.retracted_ids.len() > 0
-        {
-            let segment = match self.segment.take_if(|segment| !segment.is_full()) {
+            return Ok(true);
+        }
+        let audit_page = fetch_audit_page(self.client, self.audit_head).await?;
+        let position = summary.position.clone();
+        let has_more = summary.has_more || audit_page.next_after.is_some();
+        let entry_count = page.reports.len()
+            + page.retracted_ids.len()
+            + summary.disputes.len()
+            + summary.statistics.len()
+            + audit_page.entries.len();
+        if summary.tokens_changed || entry_count > 0 {
+            let token_line = match summary.tokens_changed {
+                true => Some(TokenLine::fetch(self.client).await?),
+                false => None,
+            };
+            let has_room = |segment: &mut Segment| segment.byte_count < SEGMENT_BYTES;
+            let segment = match self.segment.take_if(has_room) {
                 Some(segment) => segment,
                 None => self.start_segment().await?,
             };
-            self.segment
-                .insert(segment)
-                .add_changes(self.client, changes)
-                .await?;
+            let segment = self.segment.insert(segment);
+            segment.token_line = token_line.or(segment.token_line.take());
+            segment.add_changes(changes, audit_page.entries, self.encryption)?;
+            segment.write_file()?;
+            self.audit_head = segment.header.audit_head.unwrap_or_default();
         }
-        self.position = Some(summary.position);
-        Ok(summary.has_more || !summary.contiguous)
+        self.position = Some(position);
+        Ok(has_more)
     }
 
-    async fn open_file(&self, number: usize) -> Result<BackupFile, ImportError> {
-        BackupFile::open(self.client, &get_file_path(self.directory, number), None).await
+    async fn open_last_file(&self) -> Result<Option<BackupFile>, ImportError> {
+        match count_files(self.directory)? {
+            0 => Ok(None),
+            number => {
+                let path = get_file_path(self.directory, number);
+                BackupFile::open(self.client, &path, None).await.map(Some)
+            }
+        }
     }
 
     async fn start_segment(&self) -> Result<Segment, ImportError> {
-        let (mut header, key) = create_header(self.client, self.encryption).await?;
-        header.base_id = Some(self.open_file(1).await?.id);
+        let first_path = || get_file_path(self.directory, 1);
+        let previous = (self.open_last_file().await?)
+            .ok_or_else(|| ImportError::FollowedBackupMissing(first_path()))?;
+        let (header, key) = create_header(self.client, self.encryption).await?;
+        let header = Header {
+            base_id: (previous.header.base_id).or_else(|| Some(previous.id.clone())),
+            previous_id: Some(previous.id),
+            owner: previous.header.owner,
+            audit_head: Some(self.audit_head),
+            // The changes continue that file, and so are of its history.
+            history_id: previous.header.history_id,
+            ..header
+        };
         Ok(Segment {
             path: get_file_path(self.directory, count_files(self.directory)? + 1),
             header,
             key,
             token_line: None,
-            lines: BTreeMap::new(),
+            report_lines: BTreeMap::new(),
             dispute_lines: Vec::new(),
+            statistics_rows: BTreeMap::new(),
+            audit_lines: Vec::new(),
+            byte_count: 0,
         })
     }
 
@@ -217,8 +281,14 @@ impl Follower<'_> {
             encryption: self.encryption,
             base: (number > 1).then_some(&first_path),
         };
-        let (mut file, position) = (AtomicFile::create(&path)?, Some(position.to_owned()));
-        let summary = write_entries(self.client, &mut file, options, None, position, drop).await?;
+        let continuation = Some(Continuation {
+            position: position.to_owned(),
+            previous_id: self.open_last_file().await?.map(|file| file.id),
+            audit_head: self.audit_head,
+        });
+        let mut file = AtomicFile::create(&path)?;
+        let summary =
+            write_entries(self.client, &mut file, options, None, continuation, drop).await?;
         file.commit()?;
         on_event(FollowEvent::CaughtUp(&path, summary));
         Ok(())
@@ -244,6 +314,7 @@ pub async fn follow_backup(
         directory,
         encryption,
         position: None,
+        audit_head: AuditPosition::default(),
         segment: None,
     };
     loop {

@@ -38,6 +38,15 @@ impl BackupReport {
     }
 }
 
+/// Splits an element of [`nilhaven_api::ReportPage::token_proofs`] into the proofs and the rest,
+/// which reveals no token and holds at any member.
+pub(crate) fn split_token_proof(text: &str) -> (&str, &str) {
+    text.split_at(
+        text.find(nilhaven_api::CHECKSUM_SEPARATOR)
+            .unwrap_or(text.len()),
+    )
+}
+
 /// Must follow the restore of the reports that `levels` name.
 pub(crate) async fn restore_service_levels(
     client: &Client,

@@ -1,78 +1,96 @@
-//! Keeps a backup from being replaced by one that lacks any of its report IDs.
+//! Keeps a backup from being replaced by one that lacks any of its contents.
 //!
-//! A store never forgets an ID or a retraction, so one that is missing shows a loss or another member.
+//! A store never forgets an ID, a retraction or a revision, so one that is missing shows a loss or another member.
 
-use std::{
-    collections::HashMap,
-    path::{Path, PathBuf},
+use std::{collections::HashMap, path::Path};
+
+use nilhaven_api::{
+    BackupCheck, CONFIG_TOKEN_NAME, ReportPage, ReportRequest, ReportState, StatisticsRow,
 };
-
-use nilhaven_api::{ReportPage, ReportState};
 use nilhaven_client::Client;
 
 use crate::{
     ImportError,
-    backup_file::{BackupFile, BackupReader, Entry},
+    backup_encryption::try_each_node,
+    backup_file::{BackupFile, BackupReader, Entry, LineKind},
+    backup_statistics::{RowCursor, RowKey},
+    backup_tokens::TokenLine,
 };
 
-/// The IDs of a backup's reports, or those of its retractions. Each kind is in ascending order.
-struct IdCursor {
+/// A backup's reports, or its retractions. Each kind is in ascending order of ID.
+struct ReportCursor {
     reader: BackupReader,
-    is_retracted: bool,
-    next_id: Option<String>,
+    kind: LineKind,
+    /// The next ID, with its report unless it is retracted.
+    next: Option<(String, Option<ReportRequest>)>,
 }
 
-impl IdCursor {
-    fn open(file: &BackupFile, is_retracted: bool) -> Result<Self, ImportError> {
+impl ReportCursor {
+    fn open(file: &BackupFile, kind: LineKind) -> Result<Self, ImportError> {
         let mut cursor = Self {
             reader: BackupReader::open(file)?,
-            is_retracted,
-            next_id: None,
+            kind,
+            next: None,
         };
-        cursor.read_next_id()?;
+        cursor.read_next_entry()?;
         Ok(cursor)
     }
 
-    fn read_next_id(&mut self) -> Result<(), ImportError> {
-        self.next_id = loop {
-            match self.reader.read_unverified_entry()? {
-                Some(Entry::Report(entry)) if !self.is_retracted => {
-                    break Some(entry.report.report_id);
-                }
-                Some(Entry::Retracted(report_id)) if self.is_retracted => break Some(report_id),
-                Some(_) => {}
-                None => break None,
+    fn read_next_entry(&mut self) -> Result<(), ImportError> {
+        self.next = match self.reader.read_unverified_entry(self.kind)? {
+            Some(Entry::Report(entry)) => {
+                Some((entry.report.report_id.clone(), Some(entry.report)))
             }
+            Some(Entry::Retracted(report_id)) => Some((report_id, None)),
+            _ => None,
         };
         Ok(())
     }
 }
 
-/// The backup that a new one is about to replace.
+/// What the member must have of a previous backup.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Comparison {
+    /// Each report ID and each retraction.
+    ReportIds,
+    Everything,
+}
+
+/// The backup that a new one is about to replace or extend.
 pub(crate) struct PreviousBackup {
-    path: PathBuf,
-    pub is_full: bool,
-    cursors: [IdCursor; 2],
+    file: BackupFile,
+    comparison: Comparison,
+    /// Whether the member is in the file's history, or `None` if that is unknown.
+    is_same_history: Option<bool>,
+    cursors: [ReportCursor; 2],
+    statistics: RowCursor,
 }
 
 impl PreviousBackup {
+    pub fn open(file: BackupFile, comparison: Comparison) -> Result<Self, ImportError> {
+        Ok(Self {
+            cursors: [
+                ReportCursor::open(&file, LineKind::Report)?,
+                ReportCursor::open(&file, LineKind::Retraction)?,
+            ],
+            statistics: RowCursor::open(&file)?,
+            is_same_history: None,
+            comparison,
+            file,
+        })
+    }
+
     /// Returns `None` if `path` has nothing to lose. Fails if it is any other file than a backup of
     /// a known version, such as the source of an import.
-    pub async fn open(client: &Client, path: &Path) -> Result<Option<Self>, ImportError> {
+    pub async fn open_destination(
+        client: &Client,
+        path: &Path,
+    ) -> Result<Option<Self>, ImportError> {
         if !path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
             return Ok(None);
         }
-        let open_cursors = |file: BackupFile| {
-            Ok(Self {
-                cursors: [IdCursor::open(&file, false)?, IdCursor::open(&file, true)?],
-                is_full: file.base_id.is_none(),
-                path: file.path,
-            })
-        };
-        match BackupFile::open(client, path, None)
-            .await
-            .and_then(open_cursors)
-        {
+        let file = BackupFile::open(client, path, None).await;
+        match file.and_then(|file| Self::open(file, Comparison::Everything)) {
             Err(ImportError::BackupKeyMissing(storage_key)) => {
                 let path = path.to_owned();
                 Err(ImportError::DestinationKeyMissing { path, storage_key })
@@ -83,28 +101,140 @@ impl PreviousBackup {
         }
     }
 
-    /// Fails if `page`, the next page of an export, lacks an ID in its range or a retraction of one.
+    pub fn is_full(&self) -> bool {
+        self.file.header.base_id.is_none()
+    }
+
+    pub fn set_member_history(&mut self, history_id: Option<&str>) {
+        let ids = self.file.header.history_id.as_deref().zip(history_id);
+        self.is_same_history = ids.map(|(own, member)| own == member);
+    }
+
+    fn create_loss_error(&self, description: String) -> ImportError {
+        let path = self.file.path.clone();
+        ImportError::BackupHasMissingData { path, description }
+    }
+
+    /// Fails if `page`, the next page of an export, lacks an ID in its range, or its retraction or revision.
     pub fn check_page(&mut self, page: &ReportPage) -> Result<(), ImportError> {
-        let records = (page.reports.iter()).map(|record| {
-            (
-                &record.report.report_id,
-                record.state == ReportState::Retracted,
-            )
+        let records = page.reports.iter().map(|record| {
+            let report = Some(&record.report).filter(|_| record.state != ReportState::Retracted);
+            (&record.report.report_id, report)
         });
-        let retractions = page.retracted_ids.iter().map(|report_id| (report_id, true));
-        let retraction_states: HashMap<_, _> = records.chain(retractions).collect();
+        let retractions = page.retracted_ids.iter().map(|report_id| (report_id, None));
+        let reports: HashMap<_, _> = records.chain(retractions).collect();
         let is_in_range =
-            |id: &mut String| page.next_after.as_ref().is_none_or(|last| *id <= *last);
-        for cursor in &mut self.cursors {
-            while let Some(report_id) = cursor.next_id.take_if(is_in_range) {
-                let state = retraction_states.get(&report_id);
-                if !state.is_some_and(|&is_retracted| is_retracted || !cursor.is_retracted) {
-                    let path = self.path.clone();
-                    return Err(ImportError::BackupHasMissingReport { path, report_id });
+            |(id, _): &mut (String, _)| page.next_after.as_ref().is_none_or(|last| *id <= *last);
+        for index in 0..self.cursors.len() {
+            while let Some((report_id, saved)) = self.cursors[index].next.take_if(is_in_range) {
+                match (reports.get(&report_id), saved) {
+                    (Some(None), _) => {}
+                    (Some(Some(present)), Some(saved)) => self.check_revision(present, &saved)?,
+                    _ => {
+                        let path = self.file.path.clone();
+                        return Err(ImportError::BackupHasMissingReport { path, report_id });
+                    }
                 }
-                cursor.read_next_id()?;
+                self.cursors[index].read_next_entry()?;
             }
         }
         Ok(())
     }
+
+    /// Within a history, only an upgrade changes the content of a revision.
+    fn check_revision(
+        &self,
+        present: &ReportRequest,
+        saved: &ReportRequest,
+    ) -> Result<(), ImportError> {
+        let is_missing = present.revision < saved.revision
+            || (present.revision == saved.revision
+                && self.is_same_history == Some(false)
+                && !has_same_content(present, saved));
+        if is_missing && self.comparison == Comparison::Everything {
+            let (revision, report_id) = (saved.revision, &saved.report_id);
+            let description = format!("revision {revision} of the report {report_id:?}");
+            return Err(self.create_loss_error(description));
+        }
+        Ok(())
+    }
+
+    /// Fails if `rows`, the next page of the statistics, lack an outcome up to `last_key`.
+    pub fn check_statistics(
+        &mut self,
+        rows: &[StatisticsRow],
+        last_key: Option<RowKey>,
+    ) -> Result<(), ImportError> {
+        while self.comparison == Comparison::Everything
+            && let Some(row) = self.statistics.take_row(last_key)?
+        {
+            // Counts are estimates, which no client has had acknowledged.
+            let StatisticsRow::Outcome(saved) = &row else {
+                continue;
+            };
+            let index = rows.binary_search_by_key(&RowKey::from_row(&row), RowKey::from_row);
+            if !matches!(index.map(|index| &rows[index]), Ok(StatisticsRow::Outcome(present))
+                if present.revision > saved.revision || present == saved)
+            {
+                let description = format!("the outcome of the query {}", saved.query_id);
+                return Err(self.create_loss_error(description));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the member, which has `tokens`, lacks a token, a dispute or an audit entry. It deletes
+    /// some of those on purpose, so they are compared only if the history may have changed.
+    pub async fn check_other_entries(
+        &self,
+        client: &Client,
+        tokens: &TokenLine,
+    ) -> Result<(), ImportError> {
+        if self.comparison != Comparison::Everything || self.is_same_history == Some(true) {
+            return Ok(());
+        }
+        let mut reader = BackupReader::open(&self.file)?;
+        let saved_tokens = (reader.token_line.iter()).flat_map(|line| &line.api_tokens.tokens);
+        // A restore leaves `config` valid if the member has no other admin token.
+        for saved in saved_tokens.filter(|token| token.name != CONFIG_TOKEN_NAME) {
+            let mut present = tokens.api_tokens.tokens.iter();
+            let present = present.find(|token| token.name == saved.name);
+            if present
+                .is_none_or(|token| token.hash == saved.hash && saved.revoked && !token.revoked)
+            {
+                let description = format!("the API token {:?} or its revocation", saved.name);
+                return Err(self.create_loss_error(description));
+            }
+        }
+        while let Some(Entry::Disputes(page)) = reader.read_unverified_entry(LineKind::Disputes)? {
+            let description = "a dispute or its decision";
+            (self.check_member(client, BackupCheck::Disputes(page), description)).await?;
+        }
+        if let Some(head) = self.file.header.audit_head {
+            let description = format!("entry {} of the audit log", head.sequence);
+            (self.check_member(client, BackupCheck::AuditEntry(head), &description)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_member(
+        &self,
+        client: &Client,
+        check: BackupCheck,
+        description: &str,
+    ) -> Result<(), ImportError> {
+        let ask_node = async |client: Client| {
+            let receipt = client.check_backup(&check).await?;
+            Ok(receipt.present.then_some(()))
+        };
+        let result = try_each_node(client, ask_node).await?;
+        result.ok_or_else(|| self.create_loss_error(description.to_owned()))
+    }
+}
+
+/// A restore gives each identifier its canonical form, so the spellings may differ.
+fn has_same_content(present: &ReportRequest, saved: &ReportRequest) -> bool {
+    let normalize =
+        |report: &ReportRequest| report.validate_under(nilhaven_api::Rules::Stored).ok();
+    present == saved || normalize(present).is_some_and(|report| Some(report) == normalize(saved))
 }

@@ -1,5 +1,7 @@
 //! The API tokens in a backup.
 
+use std::collections::{HashMap, HashSet};
+
 use nilhaven_api::{CONFIG_TOKEN_NAME, TokenBackup, TokenRestoreReceipt};
 use nilhaven_client::{Client, ClientError};
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,22 @@ impl TokenLine {
     pub fn has_named_tokens(&self) -> bool {
         let tokens = &self.api_tokens.tokens;
         tokens.iter().any(|token| token.name != CONFIG_TOKEN_NAME)
+    }
+
+    /// Adds the tokens and revocations of an earlier file, which may be from before a loss.
+    /// [`TokenBackup::history`] decides on `config`.
+    pub fn add_older_tokens(&mut self, older: &Self) {
+        let tokens = &mut self.api_tokens.tokens;
+        let names: HashSet<_> = tokens.iter().map(|token| token.name.clone()).collect();
+        let indexes: HashMap<_, usize> = (tokens.iter().map(|token| token.hash)).zip(0..).collect();
+        for token in &older.api_tokens.tokens {
+            match indexes.get(&token.hash) {
+                _ if token.name == CONFIG_TOKEN_NAME => {}
+                Some(&index) => tokens[index].revoked |= token.revoked,
+                None if names.contains(&token.name) => {}
+                None => tokens.push(token.clone()),
+            }
+        }
     }
 
     /// Restores all but a revocation of `config`, which the rest of the restore may need.

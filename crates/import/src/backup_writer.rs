@@ -10,8 +10,8 @@ use nilhaven_crypto::storage::DataKey;
 use crate::{
     BackupEncryption, ImportError,
     backup_encryption::{BodyWriter, generate_backup_key},
-    backup_file::{BACKUP_VERSION, Entry, FORMAT_NAME, Header},
-    backup_levels::BackupReport,
+    backup_file::{BACKUP_VERSION, Entry, FORMAT_NAME, Header, MAX_LINE_BYTES},
+    backup_levels::{BackupReport, split_token_proof},
     backup_tokens::TokenLine,
     output::write_json_line,
 };
@@ -21,7 +21,7 @@ pub(crate) async fn create_header(
     client: &Client,
     encryption: BackupEncryption,
 ) -> Result<(Header, Option<DataKey>), ImportError> {
-    let token_proof_key = client.get_status().await?.node.token_proof_key;
+    let node = client.get_status().await?.node;
     let (key_id, key) = match encryption {
         BackupEncryption::StorageKey => Some(generate_backup_key(client).await?).unzip(),
         BackupEncryption::Plaintext => (None, None),
@@ -31,34 +31,34 @@ pub(crate) async fn create_header(
         version: BACKUP_VERSION,
         has_tokens: false,
         created_at: None,
-        token_proof_key: token_proof_key.filter(|_| key.is_some()),
+        token_proof_key: node.token_proof_key.filter(|_| key.is_some()),
         key_id,
         base_id: None,
         position: None,
+        previous_id: None,
+        owner: None,
+        history_id: node.store.and_then(|store| store.history_id),
+        audit_head: None,
     };
     Ok((header, key))
 }
 
 /// Returns the reports and retractions of `page`.
-pub(crate) fn list_entries(page: ReportPage) -> impl Iterator<Item = Entry> {
-    let proofs = (page.token_proofs.into_iter()).chain(std::iter::repeat(String::new()));
+pub(crate) fn list_entries(
+    page: ReportPage,
+    encryption: BackupEncryption,
+) -> impl Iterator<Item = Entry> {
+    let proofs = (page.token_proofs.into_iter()).map(move |proof| match encryption {
+        BackupEncryption::StorageKey => proof,
+        BackupEncryption::Plaintext => split_token_proof(&proof).1.to_owned(),
+    });
+    let proofs = proofs.chain(std::iter::repeat(String::new()));
     let entries =
         (page.reports.into_iter().zip(proofs)).map(|(record, proof)| match record.state {
-            ReportState::Live | ReportState::Expired | ReportState::Suspended => {
-                Entry::Report(Box::new(BackupReport::new(record, proof)))
-            }
             ReportState::Retracted => Entry::Retracted(record.report.report_id),
+            _ => Entry::Report(Box::new(BackupReport::new(record, proof))),
         });
     entries.chain(page.retracted_ids.into_iter().map(Entry::Retracted))
-}
-
-pub(crate) async fn fetch_dispute_lines(client: &Client) -> Result<Vec<u8>, ImportError> {
-    let (mut lines, mut page) = (Vec::new(), client.back_up_disputes("").await?);
-    while let Some((disputes, after)) = page.disputes.zip(page.next_after) {
-        write_json_line(&mut lines, &Entry::Disputes(disputes))?;
-        page = client.back_up_disputes(&after).await?;
-    }
-    Ok(lines)
 }
 
 pub(crate) struct BackupWriter<W> {
@@ -88,6 +88,16 @@ impl<W: Write> BackupWriter<W> {
             writer.write_lines(&line)?;
         }
         Ok(writer)
+    }
+
+    /// Fails for an entry that no restore could read.
+    pub fn write_entry(&mut self, entry: &Entry) -> Result<(), ImportError> {
+        let mut line = Vec::new();
+        write_json_line(&mut line, entry)?;
+        if line.len() as u64 > MAX_LINE_BYTES {
+            return Err(ImportError::BackupLineTooLong(line.len()));
+        }
+        self.write_lines(&line)
     }
 
     pub fn write_lines(&mut self, lines: &[u8]) -> Result<(), ImportError> {

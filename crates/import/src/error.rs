@@ -74,6 +74,27 @@ pub enum ImportError {
         "the reports are restored, but count only after `nilhaven accept-loss{option}` with an admin token: {error}"
     )]
     LossNotAccepted { option: String, error: ClientError },
+    #[error(
+        "the reports are restored, and the store has started a new history with them, but not every committee of aggregators has recorded that; run `nilhaven accept-loss{option}` once they are reachable: {error}"
+    )]
+    HistoryUnconfirmed { option: String, error: ClientError },
+    #[error(
+        "no backup is written, because the member lacks {description} in {}; restore that file first, or move it away if the loss is intended",
+        path.display()
+    )]
+    BackupHasMissingData { path: PathBuf, description: String },
+    #[error("{} is not replaced, because another run has written it meanwhile", .0.display())]
+    DestinationChanged(PathBuf),
+    #[error("{} was replaced while it was being read; run the command again", .0.display())]
+    BackupReplaced(PathBuf),
+    #[error("no backup is written, because an entry of {0} bytes is too large to be restored")]
+    BackupLineTooLong(usize),
+    #[error(
+        "no node can decrypt the backup's disputes; give the nodes the storage keys of the backup with `nilhaven config renew`, or pass --without-disputes if another member or consortium wrote it"
+    )]
+    DisputesUnreadable,
+    #[error("{} is an outdated copy, which the next file does not continue; copy it again, since `nilhaven backup --follow` rewrites its newest file; nothing was restored", .0.display())]
+    OutdatedFollowedBackup(PathBuf),
     #[error("the member's store is not current: {0}")]
     StoreNotCurrent(String),
     #[error(
@@ -90,7 +111,7 @@ pub enum ImportError {
     )]
     BackupKeyMissing(StorageKeyId),
     #[error(
-        "{} is not replaced, because the node lacks its storage key {storage_key}; move it away if another member wrote it",
+        "{} is not replaced, because no node has its storage key {storage_key}; move it away if another member wrote it",
         path.display()
     )]
     DestinationKeyMissing {
@@ -124,7 +145,7 @@ pub enum ImportError {
     )]
     ImportBudgetExhausted(ClientError),
     #[error(
-        "the backup has {required_count} identifiers, and the import budget allows at most {remaining_count} more; nothing was restored: declare a higher volume with `nilhaven org declare --import-identifiers N`, have the next manifest version published, and run the command again"
+        "the backup needs up to {required_count} evaluations of identifiers, and the import budget allows at most {remaining_count} more; nothing was restored: declare a higher volume with `nilhaven org declare --import-identifiers N`, have the next manifest version published, and run the command again"
     )]
     RestoreExceedsBudget {
         required_count: u64,

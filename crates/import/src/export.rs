@@ -14,7 +14,7 @@ use crate::{
     upload::create_bulk_client,
 };
 
-const CSV_HEADER: [&str; 10] = [
+const CSV_HEADER: [&str; 11] = [
     "report_id",
     "type",
     "value",
@@ -25,23 +25,27 @@ const CSV_HEADER: [&str; 10] = [
     "expires_at",
     "report_level",
     "identifier_role",
+    "report_revision",
 ];
-/// Exports of releases up to 0.5.0 have only these columns of [`CSV_HEADER`].
-const FORMER_COLUMN_COUNT: usize = 8;
+/// Exports of releases up to 0.5.0, and of 0.6.0, have only so many columns of [`CSV_HEADER`].
+const FORMER_COLUMN_COUNTS: [usize; 2] = [8, 10];
 
-/// One line of JSON Lines: a request to save the report, with the level under the name that import reads.
+/// One line of JSON Lines: a request to save the report, with the level and the revision under the names that import reads.
 #[derive(Serialize, Deserialize)]
 struct ExportedLine {
     #[serde(flatten)]
     report: ReportRequest,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     report_level: Option<u8>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    report_revision: Option<u64>,
 }
 
 impl From<ReportRequest> for ExportedLine {
     fn from(mut report: ReportRequest) -> Self {
-        report.revision = FIRST_REVISION;
+        let revision = std::mem::replace(&mut report.revision, FIRST_REVISION);
         Self {
+            report_revision: (revision != FIRST_REVISION).then_some(revision),
             report_level: report.level.take(),
             report,
         }
@@ -50,7 +54,8 @@ impl From<ReportRequest> for ExportedLine {
 
 /// Returns whether `export` of any release writes the header `names`.
 pub(crate) fn is_exported_header(names: &[String]) -> bool {
-    *names == CSV_HEADER || *names == CSV_HEADER[..FORMER_COLUMN_COUNT]
+    *names == CSV_HEADER
+        || (FORMER_COLUMN_COUNTS.iter()).any(|&count| *names == CSV_HEADER[..count])
 }
 
 /// Returns whether `text` has the bytes that `export` writes. Other files have `identifiers` too.
@@ -60,7 +65,7 @@ pub(crate) fn is_exported_line(text: &str) -> bool {
 }
 
 /// Fails if a node names another history than `expected`, which is set if it is unknown.
-async fn compare_history(
+pub(crate) async fn compare_history(
     client: &Client,
     expected: &mut Option<String>,
 ) -> Result<(), ImportError> {
@@ -181,6 +186,10 @@ fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io
                     "victim"
                 } else {
                     ""
+                },
+                &match report.revision {
+                    FIRST_REVISION => String::new(),
+                    revision => revision.to_string(),
                 },
             ];
             writeln!(output, "{}", cells.join(","))?;

@@ -223,7 +223,11 @@ async fn process_batch(
     reconcile_reports(uploader, &batch.groups, &mut rows).await?;
     let mut reports = Vec::with_capacity(rows.len());
     let conversions = Vec::from_iter(rows.into_iter().map(|row| {
-        let parsed = row?;
+        let mut parsed = row?;
+        // Any other import replaces no report.
+        if !uploader.is_restore {
+            parsed.report.revision = nilhaven_api::FIRST_REVISION;
+        }
         let sent = SentReport {
             report_id: parsed.report.report_id.clone(),
             identifier_count: parsed.report.identifiers.len(),

@@ -1,16 +1,19 @@
 //! Bulk transfer of a member's reports: import from CSV and JSON Lines, export, backup, restore.
 //! Also the screening of a file, which reads it as an import does.
 //!
-//! Every operation streams, so its memory does not depend on the number of reports.
+//! Every operation streams, so its memory does not depend on the number of reports. Only a restore of
+//! several files remembers each report that the later ones amend.
 //! `docs/import.md` describes the file formats.
 
 mod backup;
+mod backup_audit;
 mod backup_base;
 mod backup_encryption;
 mod backup_file;
 mod backup_follow;
 mod backup_levels;
 mod backup_replacement;
+mod backup_statistics;
 mod backup_tokens;
 mod backup_writer;
 mod checkpoint;
@@ -22,16 +25,17 @@ mod output;
 mod quota_pacer;
 mod read;
 mod rejections;
+mod restore;
 mod restore_budget;
+mod restore_entries;
+mod restore_plan;
+mod restore_revisions;
 mod screen;
 mod spreadsheet;
 mod store_identity;
 mod upload;
 
-pub use backup::{
-    BackupEncryption, BackupOptions, BackupSource, BackupSummary, RestoreSummary, create_backup,
-    restore_backup, write_backup,
-};
+pub use backup::{BackupEncryption, BackupOptions, BackupSummary, create_backup, write_backup};
 pub use backup_file::BACKUP_VERSION;
 pub use backup_follow::{FollowEvent, follow_backup};
 pub use error::ImportError;
@@ -43,5 +47,6 @@ pub use read::{
     Format, IdentifierReader, ParsedReport, ReadOptions, Rejection, ReportReader, SkippedRows,
     parse_category, parse_timestamp,
 };
+pub use restore::{BackupSource, RestoreSummary, restore_backup};
 pub use screen::{ScreenJob, ScreenProgress, ScreenSummary, screen_file};
 pub use upload::{DEFAULT_CONCURRENCY, OutcomeCounts};

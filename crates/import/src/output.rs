@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, BufWriter, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -19,6 +19,16 @@ pub struct AtomicFile {
     writer: BufWriter<File>,
     /// `None` while the file has no name, so that a killed process leaves no plaintext behind.
     temporary_path: Option<TempPath>,
+    /// The file that was at `path` when this one was created.
+    replaced_identity: Option<FileIdentity>,
+}
+
+/// The inode and its time of modification, since an inode's number is reused.
+type FileIdentity = (u64, i64, i64);
+
+fn read_identity(path: &Path) -> Option<FileIdentity> {
+    let metadata = path.metadata().ok()?;
+    Some((metadata.ino(), metadata.mtime(), metadata.mtime_nsec()))
 }
 
 impl AtomicFile {
@@ -50,7 +60,25 @@ impl AtomicFile {
             path: path.to_owned(),
             writer: BufWriter::new(file),
             temporary_path,
+            replaced_identity: read_identity(path),
         })
+    }
+
+    /// Like [`Self::commit`], but fails if `path` has been created or replaced since [`Self::create`].
+    pub(crate) fn commit_if_unchanged(mut self) -> Result<(), ImportError> {
+        let mut lock_directory = || {
+            self.writer.flush()?;
+            self.writer.get_ref().sync_all()?;
+            let directory = File::open(get_directory(&self.path))?;
+            // NFS cannot lock a directory. Two commits can then overlap only between the check and the rename.
+            let _ = directory.lock();
+            Ok(directory)
+        };
+        let _lock = lock_directory().map_err(ImportError::for_file(&self.path))?;
+        if read_identity(&self.path) != self.replaced_identity {
+            return Err(ImportError::DestinationChanged(self.path));
+        }
+        self.commit()
     }
 
     /// Syncs the file and renames it to its path.

@@ -1,44 +1,64 @@
-//! Refuses a restore that cannot fit in the member's import budget, before it spends any.
+//! Refuses a restore that may not fit in the member's import budget, before it spends any.
 
 use std::collections::HashSet;
-use std::hash::BuildHasher;
 
 use crate::ImportError;
-use crate::backup::parse_entries;
-use crate::backup_file::{BackupFile, BackupReader};
+use crate::backup_file::{BackupFile, BackupReader, LineKind};
+use crate::restore_entries::{Entries, parse_entries};
+use crate::restore_plan::RestorePlan;
+use crate::upload::Uploader;
 
 /// An identifier takes over 30 bytes in a backup, and has at most three forms.
 const MIN_BYTES_PER_EVALUATION: u64 = 8;
-/// A node evaluates equal identifiers once only while both are in flight, and far fewer than this are.
-const DEDUPLICATION_WINDOW: usize = 1 << 22;
+/// From this version on, a backup with proofs has one for the canonical form of each identifier.
+const CANONICAL_PROOF_VERSION: u32 = 4;
 
-/// Fails if `file` needs more than `remaining_count` evaluations. It blocks.
+/// Fails if the files need more evaluations than the member's quota and budget allow. It blocks.
 pub(crate) fn check_import_budget(
-    file: &BackupFile,
-    remaining_count: u64,
+    uploader: &Uploader,
+    plan: &RestorePlan,
 ) -> Result<(), ImportError> {
-    let metadata = (file.path.metadata()).map_err(ImportError::for_file(&file.path))?;
-    if metadata.len() / MIN_BYTES_PER_EVALUATION <= remaining_count {
+    let remaining_count = match uploader.remaining_identifiers {
+        _ if !uploader.has_import_quota() => 0,
+        Some(count) => count,
+        None => return Ok(()),
+    };
+    let uses_proofs =
+        |file: &BackupFile| uploader.accepts_proofs_of(file.header.token_proof_key.as_deref());
+    let files = (plan.list_files_with(LineKind::Report))
+        .filter(|file| file.header.version < CANONICAL_PROOF_VERSION || !uses_proofs(file));
+    let (files, mut byte_count, mut required_count) = (Vec::from_iter(files), 0, 0);
+    for file in &files {
+        let metadata = file.path.metadata();
+        byte_count += metadata.map_err(ImportError::for_file(&file.path))?.len();
+    }
+    if byte_count / MIN_BYTES_PER_EVALUATION <= remaining_count {
         return Ok(());
     }
-    let mut reader = BackupReader::open(file)?;
-    let (mut recent_hashes, mut required_count) = (HashSet::new(), 0);
-    while let Some(lines) = reader.read_batch()? {
-        for report in parse_entries(&lines)?.reports {
-            for identifier in report.identifiers {
-                let hash = recent_hashes.hasher().hash_one(identifier);
-                required_count += u64::from(recent_hashes.insert(hash));
-            }
-        }
-        if recent_hashes.len() > DEDUPLICATION_WINDOW {
-            recent_hashes.clear();
+    for file in files {
+        let mut reader = BackupReader::open(file)?;
+        while let Some(lines) = reader.read_batch(&[LineKind::Report, LineKind::Retraction])? {
+            let entries = parse_entries(&lines, &plan.revisions, uses_proofs(file))?;
+            required_count += count_evaluations(uploader, &entries) as u64;
         }
     }
-    if required_count > remaining_count {
-        return Err(ImportError::RestoreExceedsBudget {
+    match required_count <= remaining_count {
+        true => Ok(()),
+        false if !uploader.has_import_quota() => Err(ImportError::NoImportQuota),
+        false => Err(ImportError::RestoreExceedsBudget {
             required_count,
             remaining_count,
-        });
+        }),
     }
-    Ok(())
+}
+
+/// A node evaluates equal identifiers once within a request, and across requests only by chance.
+fn count_evaluations(uploader: &Uploader, entries: &Entries) -> usize {
+    let requests = uploader.split_requests(&entries.reports, &entries.token_proofs);
+    let counts = requests.into_iter().map(|(indexes, unproven_count)| {
+        let reports = entries.reports[indexes].iter();
+        let identifiers: HashSet<_> = reports.flat_map(|report| &report.identifiers).collect();
+        unproven_count.min(identifiers.len())
+    });
+    counts.sum()
 }

@@ -1,6 +1,6 @@
 //! Sends reports in batches under the import allowance. Shared by import and restore.
 
-use std::{sync::Mutex, time::Duration};
+use std::{ops::Range, sync::Mutex, time::Duration};
 
 use futures::Stream;
 use nilhaven_api::{
@@ -19,7 +19,7 @@ use crate::{ImportError, quota_pacer::QuotaPacer, store_identity::StoreIdentity}
 /// Batches in flight: at 200,000 identifiers/s, enough for a latency of 160 ms per batch.
 pub const DEFAULT_CONCURRENCY: usize = 32;
 
-/// A request is closed at this many identifiers. At most 1,063 identifiers of 512 bytes stay below
+/// A request is closed at this many identifiers, victims included. At most 1,063 identifiers of 512 bytes stay below
 /// the body limit of 4 MiB even if JSON escapes every byte.
 pub(crate) const BATCH_IDENTIFIERS: usize = MAX_BATCH_REPORTS;
 
@@ -89,6 +89,14 @@ fn convert_batch_error(error: ClientError) -> ImportError {
     }
 }
 
+/// What a backup has about the tokens of one report.
+pub(crate) struct TokenProof {
+    /// See [`ReportBatchRequest::token_proofs`].
+    pub text: String,
+    /// The number of identifiers that it does not prove, and that so use quota and budget.
+    pub unproven_count: usize,
+}
+
 /// Saves reports at no more than the member's import quota.
 pub(crate) struct Uploader {
     pub client: Client,
@@ -96,10 +104,9 @@ pub(crate) struct Uploader {
     pub is_restore: bool,
     /// See [`nilhaven_api::NodeStatus::remaining_import_identifiers`]. It is read once.
     pub remaining_identifiers: Option<u64>,
-    /// Whether the member accepts the reports' token proofs, so that they use neither quota nor budget.
-    pub uses_token_proofs: bool,
     token_proof_key: Option<String>,
-    pacer: QuotaPacer,
+    /// `None` if the member has no import quota.
+    pacer: Option<QuotaPacer>,
     /// The positions to commit, or `None` if each batch is acknowledged by itself.
     staged_positions: Option<Mutex<Vec<StagedPosition>>>,
 }
@@ -107,24 +114,29 @@ pub(crate) struct Uploader {
 impl Uploader {
     pub async fn connect(client: &Client, is_restore: bool) -> Result<Self, ImportError> {
         let (client, status) = create_bulk_client(client).await?;
-        match status.node.import_per_s {
-            None | Some(0) => Err(ImportError::NoImportQuota),
-            Some(identifiers_per_s) => Ok(Self {
-                client,
-                is_restore,
-                staged_positions: None,
-                remaining_identifiers: status.node.remaining_import_identifiers,
-                uses_token_proofs: false,
-                token_proof_key: status.node.token_proof_key,
-                pacer: QuotaPacer::new(identifiers_per_s, Instant::now()),
-            }),
+        let identifiers_per_s = status.node.import_per_s.ok_or(ImportError::NoImportQuota)?;
+        // A restore may have proofs of all its tokens.
+        if identifiers_per_s == 0 && !is_restore {
+            return Err(ImportError::NoImportQuota);
         }
+        Ok(Self {
+            client,
+            is_restore,
+            staged_positions: None,
+            remaining_identifiers: status.node.remaining_import_identifiers,
+            token_proof_key: status.node.token_proof_key,
+            pacer: (identifiers_per_s > 0)
+                .then(|| QuotaPacer::new(identifiers_per_s, Instant::now())),
+        })
     }
 
-    /// Sends token proofs from now on, if the member accepts those under `token_proof_key`.
-    pub fn select_token_proofs(&mut self, token_proof_key: Option<&str>) {
-        self.uses_token_proofs =
-            token_proof_key.is_some() && token_proof_key == self.token_proof_key.as_deref();
+    pub fn has_import_quota(&self) -> bool {
+        self.pacer.is_some()
+    }
+
+    /// Returns whether the member accepts the token proofs under `token_proof_key`.
+    pub fn accepts_proofs_of(&self, token_proof_key: Option<&str>) -> bool {
+        token_proof_key.is_some() && token_proof_key == self.token_proof_key.as_deref()
     }
 
     pub async fn identify_store(&self) -> Result<StoreIdentity, ImportError> {
@@ -186,7 +198,7 @@ impl Uploader {
     pub async fn upload_reports(
         &self,
         reports: Vec<ValidReport>,
-        token_proofs: Vec<String>,
+        token_proofs: Vec<TokenProof>,
     ) -> Result<Vec<ReportOutcome>, ImportError> {
         (self
             .upload_each_report(reports, token_proofs)
@@ -200,36 +212,53 @@ impl Uploader {
     pub async fn upload_each_report(
         &self,
         reports: Vec<ValidReport>,
-        token_proofs: Vec<String>,
+        token_proofs: Vec<TokenProof>,
     ) -> Result<Vec<Result<ReportOutcome, Refusal>>, ImportError> {
         let mut outcomes = Vec::with_capacity(reports.len());
-        let (mut remaining, mut token_proofs) = (reports.into_iter(), token_proofs.into_iter());
-        let max_identifiers = match self.uses_token_proofs {
-            true => BATCH_IDENTIFIERS,
-            false => self.pacer.get_batch_identifiers(),
-        };
-        while remaining.len() > 0 {
-            let mut batch = ReportBatchRequest {
-                reports: Vec::new(),
+        let requests = self.split_requests(&reports, &token_proofs);
+        let mut reports = reports.into_iter().map(Into::into);
+        let has_proofs = token_proofs.iter().any(|proof| !proof.text.is_empty());
+        let mut token_proofs =
+            (token_proofs.into_iter()).filter_map(|proof| has_proofs.then_some(proof.text));
+        for (indexes, unproven_count) in requests {
+            let batch = ReportBatchRequest {
+                reports: reports.by_ref().take(indexes.len()).collect(),
                 allowance: Allowance::Import,
                 restore: self.is_restore,
-                token_proofs: Vec::new(),
+                token_proofs: token_proofs.by_ref().take(indexes.len()).collect(),
             };
-            let mut identifier_count = 0;
-            while identifier_count < max_identifiers
-                && let Some(report) = remaining.next()
-            {
-                identifier_count += report.identifiers.len();
-                batch.reports.push(report.into());
-            }
-            if self.uses_token_proofs {
-                batch.token_proofs = token_proofs.by_ref().take(batch.reports.len()).collect();
-            } else {
-                sleep_until(self.pacer.reserve_quota(identifier_count, Instant::now())).await;
+            if unproven_count > 0 {
+                let pacer = self.pacer.as_ref().ok_or(ImportError::NoImportQuota)?;
+                sleep_until(pacer.reserve_quota(unproven_count, Instant::now())).await;
             }
             outcomes.extend(self.save_batch(batch).await?);
         }
         Ok(outcomes)
+    }
+
+    /// Returns the indexes of the reports of each request, and the number of its identifiers that need the OPRF.
+    pub fn split_requests(
+        &self,
+        reports: &[ValidReport],
+        token_proofs: &[TokenProof],
+    ) -> Vec<(Range<usize>, usize)> {
+        let max_unproven_count =
+            (self.pacer.as_ref()).map_or(BATCH_IDENTIFIERS, QuotaPacer::get_batch_identifiers);
+        let mut requests = Vec::new();
+        let (mut start, mut identifier_count, mut unproven_count) = (0, 0, 0);
+        for (index, report) in reports.iter().enumerate() {
+            identifier_count += report.iter_all_identifiers().count();
+            unproven_count += (token_proofs.get(index))
+                .map_or(report.identifiers.len(), |proof| proof.unproven_count);
+            if identifier_count >= BATCH_IDENTIFIERS
+                || unproven_count >= max_unproven_count
+                || index + 1 == reports.len()
+            {
+                requests.push((start..index + 1, unproven_count));
+                (start, identifier_count, unproven_count) = (index + 1, 0, 0);
+            }
+        }
+        requests
     }
 
     /// A node validates a batch before it uses any quota, and names the first invalid report.

@@ -1,22 +1,28 @@
-//! The reports that have changed since a position in the log, for a backup that follows the store.
+//! The rows that have changed since a position in the log, for a backup that follows the store.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
+use nilhaven_api::StatisticsRow;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use tokio::time::Instant;
 
+use crate::codec::encode;
 use crate::error::{StoreError, Unavailability};
 use crate::lease::read_current_state;
 use crate::node::Node;
 use crate::raft_types::{LogId, LogPosition, Operation};
 use crate::replica::Replica;
 use crate::report::ReportRecord;
+use crate::storage::dispute_backup::SavedDispute;
+use crate::storage::state::State;
+use crate::storage::statistics::create_row_key;
 use crate::store::Store;
 use crate::write_policy::ChangedRows;
 
-/// A page ends with the log entry that reaches this many reports.
-const PAGE_REPORT_COUNT: usize = 1000;
+/// A page ends with the log entry that reaches this many rows.
+const PAGE_ROW_COUNT: usize = 1000;
 
 /// One page of changes.
 #[derive(Debug, Default)]
@@ -29,27 +35,59 @@ pub struct ChangePage {
     pub has_more: bool,
     /// The present record of each report that may have changed, other than by its expiry or a service's level.
     pub records: Vec<ReportRecord>,
-    /// Whether an own or matched dispute may have changed.
-    pub has_dispute_changes: bool,
+    /// The own and matched disputes that may have changed, as pages for [`Store::restore_disputes`].
+    pub dispute_pages: Vec<Vec<u8>>,
+    /// The present counts and outcomes that may have changed.
+    pub statistics_rows: Vec<StatisticsRow>,
     /// Whether an API token may have changed.
     pub has_token_changes: bool,
 }
 
-impl ChangePage {
-    /// Adds the reports that `operation` can change to `report_ids`.
-    fn add_operation(&mut self, operation: &Operation, report_ids: &mut BTreeSet<String>) {
+/// The rows that some operations can have changed.
+#[derive(Default)]
+struct ChangedKeys {
+    report_ids: BTreeSet<String>,
+    statistics_keys: BTreeSet<Vec<u8>>,
+    dispute_pages: Vec<Vec<u8>>,
+    /// The entries and the report IDs in those.
+    dispute_row_count: usize,
+    has_tokens: bool,
+}
+
+impl ChangedKeys {
+    fn add_operation(&mut self, state: &State, operation: &Operation) -> io::Result<()> {
         match operation.get_policy().changed_rows {
-            ChangedRows::Report(report_id) => drop(report_ids.insert(report_id.to_owned())),
-            ChangedRows::ApiTokens => self.has_token_changes = true,
+            ChangedRows::Report(report_id) => drop(self.report_ids.insert(report_id.to_owned())),
+            ChangedRows::ApiTokens => self.has_tokens = true,
             ChangedRows::Disputes(change) => {
-                self.has_dispute_changes = true;
-                report_ids.extend(change.list_changed_reports());
+                self.report_ids.extend(change.list_changed_reports());
+                let entries = state.read_changed_disputes(change)?;
+                let report_count: usize = entries.iter().map(SavedDispute::count_reports).sum();
+                self.dispute_row_count += entries.len() + report_count;
+                (self.dispute_pages).extend((!entries.is_empty()).then(|| encode(&entries)));
             }
-            ChangedRows::Nothing
-            | ChangedRows::Statistics
-            | ChangedRows::AuditLog
-            | ChangedRows::ServiceLevels => {}
+            ChangedRows::Statistics(row) => drop(self.statistics_keys.insert(create_row_key(row))),
+            // A backup reads the audit log by its sequence numbers, and a restore has every identifier scored again.
+            ChangedRows::Nothing | ChangedRows::AuditLog | ChangedRows::ServiceLevels => {}
         }
+        Ok(())
+    }
+
+    fn is_full(&self) -> bool {
+        self.report_ids.len() + self.statistics_keys.len() + self.dispute_row_count
+            >= PAGE_ROW_COUNT
+    }
+
+    fn read_rows(self, state: &State, changes: &mut ChangePage) -> io::Result<()> {
+        for report_id in self.report_ids {
+            changes.records.extend(state.read_report(report_id)?);
+        }
+        for key in self.statistics_keys {
+            (changes.statistics_rows).extend(state.read_value::<StatisticsRow>(&key)?);
+        }
+        changes.dispute_pages = self.dispute_pages;
+        changes.has_token_changes = self.has_tokens;
+        Ok(())
     }
 }
 
@@ -98,24 +136,22 @@ async fn read_page(replica: &Replica, after: Option<LogId>) -> Result<ChangePage
         return Err(Unavailability::Recovering);
     }
     let read_records = move || {
-        let mut report_ids = BTreeSet::new();
+        let (state, mut keys) = (&current.state, ChangedKeys::default());
         for entry in entries {
             if let EntryPayload::Normal(command) = &entry.payload {
-                for operation in command.operations.iter() {
-                    changes.add_operation(operation, &mut report_ids);
+                for (index, operation) in command.operations.iter().enumerate() {
+                    if !(state.ineffective_operations.lock()).contains(entry.log_id.index, index) {
+                        keys.add_operation(state, operation)?;
+                    }
                 }
             }
             (changes.position, changes.has_more) =
                 (LogPosition::new(0, entry.log_id), entry.log_id != applied);
-            if report_ids.len() >= PAGE_REPORT_COUNT {
+            if keys.is_full() {
                 break;
             }
         }
-        for report_id in report_ids {
-            changes
-                .records
-                .extend(current.state.read_report(report_id)?);
-        }
+        keys.read_rows(state, &mut changes)?;
         Ok(changes)
     };
     Ok(replica.storage.disk.run(read_records).await?)

@@ -269,6 +269,11 @@ impl Store {
             .collect()
     }
 
+    /// Returns the siblings that this node ignores, because their fingerprint key differs from its own.
+    pub fn list_foreign_peers(&self) -> Vec<u8> {
+        Vec::from_iter(self.inner.node.links.list_foreign_peers())
+    }
+
     /// Returns the quarantines that no compaction deletes, because they may hold the only copy of a
     /// report. It reads the data directory.
     pub fn list_kept_quarantines(&self) -> Vec<PathBuf> {

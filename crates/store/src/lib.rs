@@ -11,6 +11,7 @@ extern crate self as nilhaven_store;
 
 mod api_tokens;
 mod audit;
+mod backup;
 mod changes;
 mod clock;
 mod codec;
@@ -63,6 +64,7 @@ mod writer;
 pub use crate::storage::report_age::MaxReportAge;
 pub use api_tokens::table::TokenTable;
 pub use audit::AuditKey;
+pub use backup::BackupDetails;
 pub use changes::ChangePage;
 pub use config::{StoreConfig, StoreOptions};
 pub use error::{Stale, StoreError, Unavailability};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::api_tokens::table::TokenChange;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
 use crate::storage::audit::AuditRecord;
+use crate::storage::audit_restore::RestoredAuditEntry;
 use crate::storage::disputes::{DisputeChange, DisputeOutcome};
 use crate::storage::machine::StateMachine;
 use crate::storage::report_age::MaxReportAge;
@@ -197,6 +198,12 @@ pub(crate) enum Operation {
     },
     /// Changes nothing. It makes its write, and so every earlier entry, wait for the write gate.
     Barrier,
+    RestoreAuditEntry(Box<RestoredAuditEntry>),
+    /// See [`crate::BackupDetails::original_checksum`].
+    RestoreChecksum {
+        report_id: String,
+        checksum: u32,
+    },
 }
 
 impl Operation {
@@ -211,6 +218,7 @@ impl Operation {
             Self::ChangeLevel(change) => change.report_id.len() + 16,
             Self::Dispute(change) => change.estimate_bytes(),
             Self::Audit(record) => record.estimate_bytes(),
+            Self::RestoreAuditEntry(entry) => entry.record.estimate_bytes() + 160,
             _ => 128,
         }
     }

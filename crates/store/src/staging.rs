@@ -190,13 +190,14 @@ pub(crate) async fn commit_abandoned_imports(node: &Node, replica: &Replica) {
         }
         let state = replica.storage.machine.get_current().state;
         let read_index =
-            move || state.read_shards(|shards, _| shards.staging.get_uncommitted_index())?;
+            move || state.read_shards(|shards, _| shards.staging.get_hidden_index())?;
         let index = tokio::task::spawn_blocking(read_index).await.ok().flatten();
         if index != previous_index {
             (previous_index, changed_at) = (index, Instant::now());
         } else if index.is_some() && changed_at.elapsed() >= idle_timeout {
-            // After a failure, the next check repeats it.
-            let _ = replica.commit_operation(node, COMMIT_ALL).await;
+            // After a failure, the next check repeats it. If no holder is reachable, the withdrawal
+            // that the barrier causes lets the commit finish.
+            let _ = commit_operations(node, vec![COMMIT_ALL, Operation::Barrier], Current).await;
         }
     }
 }

@@ -36,7 +36,7 @@ pub(crate) enum ChangedRows<'a> {
     /// Own or matched disputes, and the reports of [`DisputeChange::list_changed_reports`].
     Disputes(&'a DisputeChange),
     ApiTokens,
-    Statistics,
+    Statistics(&'a StatisticsRow),
     AuditLog,
     ServiceLevels,
 }
@@ -89,9 +89,11 @@ impl Operation {
                 DisputeChange::Delete(_) => (Replicated, Copy::Nothing, Rows::Nothing),
             },
             Self::MergeStatistics(row) => match row {
-                StatisticsRow::Outcome(..) => (Witnessed, Copy::Operation, Rows::Statistics),
+                StatisticsRow::Outcome(..) => (Witnessed, Copy::Operation, Rows::Statistics(row)),
                 // No client is told of a node's counts.
-                StatisticsRow::Counts { .. } => (Replicated, Copy::Operation, Rows::Statistics),
+                StatisticsRow::Counts { .. } => {
+                    (Replicated, Copy::Operation, Rows::Statistics(row))
+                }
             },
             // Reads must outlast a missing node. The entry of a write precedes it in the log.
             Self::Audit(_) => (Committed, Copy::Nothing, Rows::AuditLog),
@@ -100,6 +102,10 @@ impl Operation {
             // No other organization may prevent a revocation. `api_tokens` adds the fence and the witness.
             Self::ChangeApiToken(_) => (Replicated, Copy::Nothing, Rows::ApiTokens),
             Self::RestoreServiceLevel { .. } => (Replicated, Copy::Nothing, Rows::ServiceLevels),
+            Self::RestoreAuditEntry(_) => (Witnessed, Copy::Operation, Rows::AuditLog),
+            Self::RestoreChecksum { report_id, .. } => {
+                (Witnessed, Copy::Operation, Rows::Report(report_id))
+            }
             Self::Barrier => (Witnessed, Copy::Nothing, Rows::Nothing),
             Self::RaiseEpoch(_)
             | Self::RequestSweep

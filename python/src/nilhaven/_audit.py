@@ -25,6 +25,8 @@ class AuditEntry:
     reason: str | None
     report_count: int
     hash: str
+    restored_from: int | None = None
+    """If the entry was restored from a backup, its `sequence` in the log that first recorded it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,6 +63,7 @@ def decode_audit_entry(entry: JsonObject) -> AuditEntry:
         reason=entry.get("reason"),
         report_count=entry["report_count"],
         hash=entry["hash"],
+        restored_from=entry["restored_from"]["sequence"] if "restored_from" in entry else None,
     )
 
 

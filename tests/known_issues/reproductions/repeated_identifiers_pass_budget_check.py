@@ -1,4 +1,4 @@
-"""A backup with several reports per identifier passes the budget check, and exhausts the budget.
+"""A backup with several reports per identifier must not pass the budget check and then fail.
 
 In the control, all identifiers differ, and the restore is refused before it spends any.
 """

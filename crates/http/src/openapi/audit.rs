@@ -8,8 +8,8 @@ use serde_json::{Value, json};
 use super::paths::{Operation, describe_parameter};
 use super::reference_schema;
 use super::schemas::{
-    allow_null, describe_array, describe_count, describe_object, describe_request,
-    describe_timestamp, describe_type,
+    allow_null, describe_array, describe_count, describe_nonempty_array, describe_object,
+    describe_request, describe_timestamp, describe_type,
 };
 
 pub(super) fn build_paths() -> Value {
@@ -57,7 +57,23 @@ pub(super) fn build_paths() -> Value {
         "AuditPruningReceipt",
     )
     .with_problems(&[NotSaved]);
-    json!({"/v1/audit": {"get": list.build()}, "/v1/audit-prunings": {"post": prune.build()}})
+    let restore = Operation::new(
+        "restoreAuditEntries",
+        "Append the entries of a backup that the audit log lacks",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("AuditRestore")
+    .with_json(
+        200,
+        "Restored, unless they have another owner.",
+        "AuditRestoreReceipt",
+    )
+    .with_problems(&[NotSaved]);
+    json!({
+        "/v1/audit": {"get": list.build()},
+        "/v1/audit-prunings": {"post": prune.build()},
+        "/v1/audit-restores": {"post": restore.build()},
+    })
 }
 
 pub(super) fn build_schemas() -> Value {
@@ -74,8 +90,13 @@ pub(super) fn build_schemas() -> Value {
         "reason": describe_type("string", "The request's header `Nilhaven-Reason`."),
         "report_count": describe_count("Report IDs in the request or in its result."),
         "report_tags": describe_type("string", "A keyed hash of each ID, as 16 hexadecimal digits."),
+        "restored_from": position,
         "previous_hash": hash,
         "hash": hash,
+    });
+    let restore = json!({
+        "owner": describe_type("string", "As in `TokenBackup`."),
+        "entries": describe_nonempty_array("AuditEntry", MAX_PAGE_AUDIT_ENTRIES),
     });
     let page = json!({
         "entries": describe_array("AuditEntry"),
@@ -85,7 +106,10 @@ pub(super) fn build_schemas() -> Value {
     });
     json!({
         "AuditPosition": describe_request(json!({"sequence": sequence, "hash": hash}), &[]),
-        "AuditEntry": describe_object(entry, &["time", "detail", "reason"]),
+        "AuditEntry": describe_object(entry, &["time", "detail", "reason", "restored_from"]),
+        "AuditRestore": describe_request(restore, &[]),
+        "AuditRestoreReceipt":
+            describe_object(json!({"restored": describe_type("boolean", "Whether the entries are this member's.")}), &[]),
         "AuditPage": describe_object(page, &[]),
         "AuditPruning": describe_request(json!({"through": position}), &[]),
         "AuditPruningReceipt": describe_object(json!({"pruned": position}), &[]),

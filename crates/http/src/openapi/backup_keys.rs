@@ -1,9 +1,10 @@
-//! The operation and the schemas of the keys of backups.
+//! The operations and the schemas of the keys of backups, and of their comparison with the member.
 
-use nilhaven_api::Scope;
+use nilhaven_api::{ProblemCode, Scope};
 use serde_json::{Value, json};
 
 use super::paths::Operation;
+use super::reference_schema;
 use super::schemas::{allow_null, describe_object, describe_request, describe_type};
 
 pub(super) fn build_paths() -> Value {
@@ -14,7 +15,18 @@ pub(super) fn build_paths() -> Value {
     .with_scope(Scope::Report)
     .with_body("BackupKeyRequest")
     .with_json(200, "The key.", "BackupKey");
-    json!({"/v1/backup-keys": {"post": operation.build()}})
+    let check = Operation::new(
+        "checkBackup",
+        "Ask whether the member has a part of a backup",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("BackupCheck")
+    .with_json(200, "The result.", "BackupCheckReceipt")
+    .with_problems(&[ProblemCode::NotReady]);
+    json!({
+        "/v1/backup-keys": {"post": operation.build()},
+        "/v1/backup-checks": {"post": check.build()},
+    })
 }
 
 pub(super) fn build_schemas() -> Value {
@@ -25,6 +37,12 @@ pub(super) fn build_schemas() -> Value {
     let key = describe_type("string", "The AES-256-GCM-SIV key, in hexadecimal.");
     json!({
         "BackupKeyRequest": describe_request(json!({"key_id": allow_null(key_id.clone())}), &["key_id"]),
+        "BackupCheck": {"oneOf": [
+            describe_request(json!({"disputes": reference_schema("EncryptedDisputes")}), &[]),
+            describe_request(json!({"audit_entry": reference_schema("AuditPosition")}), &[]),
+        ]},
+        "BackupCheckReceipt":
+            describe_object(json!({"present": describe_type("boolean", "Whether the member has it.")}), &[]),
         "BackupKey": describe_object(json!({"key_id": key_id, "key": key}), &[]),
     })
 }

@@ -117,6 +117,14 @@ pub(super) fn build_paths() -> Value {
         .with_body_problems()
         .with_problems(&[TokenNotFound, TokenConflict, NotSaved]);
     let back_up_tokens = Operation::new("backUpTokens", "Export the member's API tokens")
+        .with_field(
+            "parameters",
+            json!([{
+                "name": "backup_version", "in": "query", "required": true,
+                "description": "The version of the backup that the client writes.",
+                "schema": {"type": "integer", "enum": [nilhaven_api::BACKUP_VERSION]},
+            }]),
+        )
         .with_scope(Scope::Admin)
         .with_json(
             200,

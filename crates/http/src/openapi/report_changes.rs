@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use super::paths::{Operation, describe_parameter};
 use super::reference_schema;
-use super::schemas::{describe_object, describe_type};
+use super::schemas::{describe_array, describe_object, describe_type};
 
 pub(super) fn build_paths() -> Value {
     let after = describe_parameter(
@@ -30,7 +30,8 @@ pub(super) fn build_schemas() -> Value {
         "position": describe_type("string", "The `after` of the next request, to any node."),
         "contiguous": describe_type("boolean", "If false, the node cannot continue from `after`, and `position` is the present."),
         "has_more": describe_type("boolean", "Whether there are later changes already."),
-        "disputes_changed": describe_type("boolean", "Whether a dispute may have changed."),
+        "disputes": describe_array("EncryptedDisputes"),
+        "statistics": describe_array("StatisticsRow"),
         "tokens_changed": describe_type("boolean", "Whether an API token may have changed."),
         "page": reference_schema("ReportPage"),
     });

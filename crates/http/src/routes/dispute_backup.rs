@@ -30,6 +30,7 @@ pub(super) async fn restore_disputes(
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let disputes = parse_json(&body.read_all(MAX_PAGE_BYTES).await?)?;
+    caller.check_restore_access(backend).await?;
     let entry = caller.audit(AuditAction::RestoreDisputes);
     entry.record(backend).await?;
     let restored = backend.restore_disputes(disputes).await?;

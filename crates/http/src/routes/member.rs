@@ -15,7 +15,7 @@ use super::reports::recent::has_order;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
-    Request, Router, approvals, audit, backup_keys, dispute_backup, erasure, explanations,
+    Request, Router, approvals, audit, backup, backup_keys, dispute_backup, erasure, explanations,
     flag_details, history, manifest_approval, parse_parameters, reject_method, rescoring,
     statistics, tokens,
 };
@@ -144,8 +144,8 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (_, "/v1/staged-batches" | "/v1/staged-batches/commit", _) => Ok(reject_method("POST")),
             (&Method::GET, "/v1/report-state", _) => {
-                authorize(Access::Read(Scope::Submit)).await?;
-                super::report_state::get_report_state(&*self.backend, request.uri()).await
+                let caller = authorize(Access::Read(Scope::Submit)).await?;
+                super::report_state::get_report_state(&*self.backend, caller, request.uri()).await
             }
             // These three arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
@@ -235,7 +235,21 @@ impl<B: MemberBackend> MemberRouter<B> {
                     .await?;
                 backup_keys::get_backup_key(&*self.backend, caller, body).await
             }
-            (_, "/v1/backup-keys", _) => Ok(reject_method("POST")),
+            (&Method::POST, "/v1/backup-checks", _) => {
+                let (_, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                backup::check_backup(&*self.backend, body).await
+            }
+            (&Method::POST, "/v1/audit-restores", _) => {
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                backup::restore_audit_entries(&*self.backend, caller, body).await
+            }
+            (_, "/v1/backup-keys" | "/v1/backup-checks" | "/v1/audit-restores", _) => {
+                Ok(reject_method("POST"))
+            }
             (&Method::GET, "/v1/dispute-backup", _) => {
                 authorize(Access::Read(Scope::Admin)).await?;
                 dispute_backup::back_up_disputes(&*self.backend, request.uri()).await
@@ -299,7 +313,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::GET, "/v1/token-backup", _) => {
                 let caller = authorize(Access::Read(Scope::Admin)).await?;
-                parse_parameters(request.uri(), [])?;
+                backup::check_backup_version(request.uri())?;
                 tokens::back_up_tokens(&*self.backend, caller).await
             }
             (&Method::POST, "/v1/token-backup", _) => {

@@ -6,6 +6,7 @@ mod approvals;
 mod assets;
 mod audit;
 mod authorization;
+mod backup;
 mod backup_keys;
 mod dispute_backup;
 mod disputes;

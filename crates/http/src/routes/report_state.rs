@@ -3,12 +3,13 @@
 use hyper::Uri;
 use nilhaven_api::{DERIVED_ID_PREFIX, FieldError, ReportStateResponse, validate_report_id};
 
-use super::{parse_parameters, reports::parse_flag};
+use super::{authorization::Requester, parse_parameters, reports::parse_flag};
 use crate::MemberBackend;
 use crate::response::{Rejection, Response, create_json_response};
 
 pub(super) async fn get_report_state(
     backend: &impl MemberBackend,
+    caller: Requester,
     uri: &Uri,
 ) -> Result<Response, Rejection> {
     let [report_id, _] = parse_parameters(uri, ["report_id", "restore"])?;
@@ -22,7 +23,10 @@ pub(super) async fn get_report_state(
         })?;
     validate_report_id(&report_id)?;
     let saved = match parse_flag(uri, "restore")? {
-        true => backend.get_report_for_restore(&report_id).await?,
+        true => {
+            caller.check_restore_access(backend).await?;
+            backend.get_report_for_restore(&report_id).await?
+        }
         false => backend.get_report(&report_id, false).await?,
     };
     let state = saved.map(|saved| saved.state);

@@ -109,6 +109,9 @@ impl<B: MemberBackend> ReportRoutes<B> {
         let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
         let mut batch: ReportBatchRequest = parse_json(&body)?;
         drop(body);
+        if batch.restore {
+            caller.check_restore_access(&*self.backend).await?;
+        }
         let may_replace = |report: &ReportRequest| report.revision != FIRST_REVISION;
         if batch.restore
             && !caller.scopes.permits(Scope::Report)
@@ -149,8 +152,8 @@ impl<B: MemberBackend> ReportRoutes<B> {
         } else {
             Rules::Current
         };
-        // A restore uses the import allowance, and must bring back whatever was once saved.
-        let now_unix_ms = (batch.allowance == Allowance::Live).then(|| self.get_unix_ms());
+        // A restore must bring back whatever was once saved.
+        let now_unix_ms = (!batch.restore).then(|| self.get_unix_ms());
         let mut reports = Vec::with_capacity(batch.reports.len());
         for (index, request) in batch.reports.into_iter().enumerate() {
             let add_parent = |error: FieldError| error.with_parent(&format!("reports[{index}]"));
@@ -237,7 +240,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
     ) -> Result<Response, Rejection> {
         let allows_unverified = parse_flag(uri, "unverified")?;
         let saved = match parse_flag(uri, "restore")? {
-            true => self.backend.get_report_for_restore(&report_id).await?,
+            true => {
+                caller.check_restore_access(&*self.backend).await?;
+                self.backend.get_report_for_restore(&report_id).await?
+            }
             false => {
                 self.backend
                     .get_report(&report_id, allows_unverified)
@@ -279,6 +285,9 @@ impl<B: MemberBackend> ReportRoutes<B> {
         uri: &Uri,
     ) -> Result<Response, Rejection> {
         let is_restore = parse_flag(uri, "restore")?;
+        if is_restore {
+            caller.check_restore_access(&*self.backend).await?;
+        }
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
         let entry = caller
             .audit(AuditAction::Retract)
@@ -323,6 +332,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
                 ..error
             })?;
         }
+        caller.check_restore_access(&*self.backend).await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_ids, "restore of retractions requested");
         let entry = caller.audit(AuditAction::Retract).with_reports(&report_ids);
         entry.record(&*self.backend).await?;
@@ -357,9 +367,12 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .with_report_count(saved.len());
         entry.record(&*self.backend).await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports exported");
-        let token_proofs = has_proofs.then(|| self.backend.prove_tokens(&saved));
+        let token_proofs = match has_proofs {
+            true => self.backend.prove_tokens(&saved).await?,
+            false => Vec::new(),
+        };
         Ok(create_json_response(&ReportPage {
-            token_proofs: token_proofs.unwrap_or_default(),
+            token_proofs,
             ..build_page(saved)
         }))
     }

@@ -46,6 +46,7 @@ pub(super) async fn restore_service_levels(
             .map_err(|error| error.with_parent(&format!("levels[{index}]")))
     });
     let levels: Vec<_> = levels.collect::<Result<_, _>>()?;
+    caller.check_restore_access(backend).await?;
     let entry = caller
         .audit(AuditAction::ChangeLevel)
         .with_reports(levels.iter().map(|level| &level.0));

@@ -73,6 +73,7 @@ async fn save_rows<B: MemberBackend>(
     let (caller, body) = authorizer.guard_body(request, Access::Write(scope)).await?;
     let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
     let rows = if is_restore {
+        caller.check_restore_access(backend).await?;
         validate_rows("rows", parse_json::<StatisticsRestore>(&body)?.rows)?
     } else {
         let outcomes = parse_json::<OutcomeBatchRequest>(&body)?.outcomes;

@@ -101,6 +101,7 @@ pub(super) async fn restore_tokens(
         );
         return Err(FieldError::new("tokens", cause).into());
     }
+    caller.check_restore_access(backend).await?;
     caller
         .check_restore_approvals(backend, &backup.tokens)
         .await?;

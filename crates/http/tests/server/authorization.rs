@@ -23,6 +23,8 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/report-purges",
         "POST /v1/retraction-restores",
         "POST /v1/backup-keys",
+        "POST /v1/backup-checks",
+        "POST /v1/audit-restores",
         "POST /v1/dispute-backup",
         "POST /v1/outcomes",
         "POST /v1/statistics-backup",

@@ -214,9 +214,19 @@ async fn confirmed_at_far_in_the_future_is_refused_unless_it_is_restored_or_alre
         "invalid_request",
         Some("reports[1].confirmed_at"),
     );
+    for (route, body) in [
+        (
+            SAVE_BATCH,
+            json!({"reports": [future], "allowance": "import"}),
+        ),
+        ("POST /v1/staged-batches", json!({"reports": [future]})),
+    ] {
+        let response = node.send_request(route, &body).await;
+        response.assert_problem(422, "invalid_request", Some("reports[0].confirmed_at"));
+    }
     assert_eq!(node.backend.reports.lock().len(), 1);
 
-    let restore = json!({"reports": [future], "allowance": "import"});
+    let restore = json!({"reports": [future], "allowance": "import", "restore": true});
     assert_eq!(node.send_request(SAVE_BATCH, &restore).await.status, 200);
     let retry = node.send_request(SAVE, &future).await;
     assert_eq!(
@@ -306,5 +316,17 @@ async fn delete_with_a_field_in_its_body_is_rejected() {
     for body in ["{}", "", "\n", "null"] {
         let response = node.send_request("DELETE /v1/reports/case-1", body).await;
         assert_eq!(response.status, 200, "{body:?}");
+    }
+}
+
+#[tokio::test]
+async fn backup_of_another_release_is_refused() {
+    let node = TestNode::start_member().await;
+    for route in [
+        "GET /v1/token-backup",
+        "GET /v1/token-backup?backup_version=3",
+    ] {
+        let response = node.send_request(route, "").await;
+        response.assert_problem(422, "invalid_request", Some("backup_version"));
     }
 }

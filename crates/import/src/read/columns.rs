@@ -31,6 +31,8 @@ pub enum Field {
     Currency,
     /// The report's own level.
     Level,
+    /// The revision in an export, which only a rebuild saves.
+    Revision,
     /// The role of the row's identifiers.
     Role,
     /// With [`Self::AccountNumber`], a `uk_account`.
@@ -62,6 +64,7 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     // Files from before these fields have unrelated columns named `level` and `role`.
     ("report_level", Field::Level),
     ("identifier_role", Field::Role),
+    ("report_revision", Field::Revision),
     ("sort_code", Field::SortCode),
     ("routing_number", Field::RoutingNumber),
     ("ifsc", Field::Ifsc),

@@ -227,7 +227,11 @@ impl RowValues {
             level: self.parse_value(Field::Level, |text| {
                 text.parse().or(Err("expected an integer from 1 to 4"))
             })?,
-            revision: FIRST_REVISION,
+            revision: self
+                .parse_value(Field::Revision, |text| {
+                    text.parse().or(Err("expected a positive integer"))
+                })?
+                .unwrap_or(FIRST_REVISION),
         };
         (request.expires_at).take_if(|time| {
             *time <= request.confirmed_at

@@ -224,13 +224,13 @@ fn is_part_of_identifier(field: Field) -> bool {
 }
 
 fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Result<(), String> {
-    use Field::{Amount, AmountMinor, ConfirmedAt, ExpiresAt, Level, ReportId};
+    use Field::{Amount, AmountMinor, ConfirmedAt, ExpiresAt, Level, ReportId, Revision};
     let value = serde_json::from_str(value.get())
         .map_err(|_| format!("{field}: invalid JSON string or number"))?;
     match (field, &value) {
         (_, Value::String(text)) => values.insert(field, text, true),
         (_, Value::Null) => values.insert(field, "", false),
-        (ReportId | ConfirmedAt | ExpiresAt | Level, Value::Number(number))
+        (ReportId | ConfirmedAt | ExpiresAt | Level | Revision, Value::Number(number))
             if field != ReportId || !number.is_f64() =>
         {
             values.insert(field, &number.to_string(), false);

@@ -31,7 +31,6 @@ pub async fn get_backup_key(
     }))
 }
 
-/// `UPDATE_FIXTURES=1` rewrites the file.
 #[tokio::test]
 async fn the_encrypted_version_3_backup_restores() {
     let data = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data");
@@ -41,11 +40,6 @@ async fn the_encrypted_version_3_backup_restores() {
     restore_backup(&source, &plaintext, None, 1, |_, _| {})
         .await
         .unwrap();
-    if std::env::var_os("UPDATE_FIXTURES").is_some() {
-        create_backup(&source, &encrypted, BackupEncryption::StorageKey, |_| {})
-            .await
-            .unwrap();
-    }
     restore_backup(&destination, &encrypted, None, 1, |_, _| {})
         .await
         .unwrap();
@@ -124,5 +118,24 @@ async fn a_damaged_encrypted_backup_restores_nothing_and_still_protects_its_othe
         );
         member.lock().reports = reports.clone();
         replace_backup().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn any_node_with_the_storage_key_suffices() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let path = create_backup_file(&directory, &client).await;
+    let mut urls = vec![client.nodes()[0].url().to_owned()];
+    for _ in 0..2 {
+        let (other_client, other) = start_member().await;
+        other.lock().key_byte = 1;
+        other.lock().reports = member.lock().reports.clone();
+        urls.push(other_client.nodes()[0].url().to_owned());
+    }
+    // Each client starts at a random node.
+    for _ in 0..12 {
+        let client = Client::new(ClientConfig::new(urls.clone(), "token")).unwrap();
+        let summary = restore_backup(&client, &path, None, 4, |_, _| {}).await;
+        assert_eq!(summary.unwrap().reports.duplicates, 2497);
     }
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-async fn create_differential(
+pub async fn create_differential(
     client: &Client,
     path: &Path,
     base: &Path,
@@ -40,6 +40,7 @@ async fn a_differential_backup_has_only_the_changes_and_restores_with_its_base()
     let source = BackupSource {
         path: &path,
         base: Some(&base),
+        omits_disputes: false,
     };
     let summary = restore_backup(&client, source, None, 4, |_, _| {})
         .await
@@ -58,7 +59,11 @@ async fn a_differential_backup_is_restored_only_with_its_own_base() {
         .unwrap();
     member.lock().reports.clear();
     for (base, expected) in [(None, "as --base"), (Some(&*base), "is not the base")] {
-        let source = BackupSource { path: &path, base };
+        let source = BackupSource {
+            path: &path,
+            base,
+            omits_disputes: false,
+        };
         let error = restore_backup(&client, source, None, 1, |_, _| {})
             .await
             .unwrap_err();

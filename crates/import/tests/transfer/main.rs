@@ -1,9 +1,11 @@
 //! Import, backup and restore against an in-memory member.
 
+mod backup_contents;
 mod backup_encryption;
 mod backup_levels;
 mod differential_backups;
 mod former_readings;
+mod merged_backups;
 mod remapped_columns;
 mod reruns;
 mod round_trips;
@@ -44,12 +46,19 @@ struct Member {
     is_replacement_behind: bool,
     store_number: u32,
     refuses_acceptance: bool,
+    /// Whether an acceptance starts the new history, and then fails.
+    fails_after_acceptance: bool,
     /// Whether reading a report is forbidden, as with a `submit` token.
     forbids_reads: bool,
     is_behind: bool,
     /// The bytes of the fingerprint key.
     key_byte: u8,
     service_levels: Vec<nilhaven_api::ServiceLevel>,
+    contents: backup_contents::Contents,
+    has_no_import_quota: bool,
+    remaining_import_identifiers: Option<u64>,
+    /// Each report that was saved at any time.
+    saved_versions: Vec<ReportRequest>,
 }
 
 type SharedMember = Arc<Mutex<Member>>;
@@ -60,6 +69,10 @@ async fn save_batch(
 ) -> Response {
     assert_eq!(batch.allowance, Allowance::Import);
     assert!(batch.reports.len() <= limits::MAX_BATCH_REPORTS);
+    let identifiers = batch.reports.iter().flat_map(|report| &report.identifiers);
+    if identifiers.count() > limits::MAX_BATCH_IDENTIFIERS {
+        return StatusCode::UNPROCESSABLE_ENTITY.into_response();
+    }
     let mut member = member.lock();
     if batch
         .reports
@@ -87,9 +100,10 @@ async fn save_batch(
         let report_id = report.report_id.clone();
         let outcome = match member.reports.get(&report_id) {
             Some(Some(saved)) if *saved == report => ReportOutcome::Duplicate,
-            Some(Some(_)) => ReportOutcome::Conflict,
+            Some(Some(saved)) if saved.revision >= report.revision => ReportOutcome::Conflict,
             Some(None) => ReportOutcome::Retracted,
-            None => {
+            _ => {
+                member.saved_versions.push(report.clone());
                 member.reports.insert(report_id.clone(), Some(report));
                 ReportOutcome::Created
             }
@@ -170,7 +184,13 @@ async fn restore_tokens(
 async fn get_status(State(member): State<SharedMember>) -> Json<Status> {
     let (member, mut status) = (member.lock(), Status::default());
     let id = Some(member.store_number.to_string());
-    status.node.import_per_s = Some(1_000_000);
+    status.node.import_per_s = Some(if member.has_no_import_quota {
+        0
+    } else {
+        1_000_000
+    });
+    status.node.remaining_import_identifiers = member.remaining_import_identifiers;
+    status.node.token_proof_key = Some(member.key_byte.to_string());
     status.node.store = Some(StoreState {
         history: Some(match member.is_behind {
             true => HistoryState::Behind,
@@ -195,6 +215,9 @@ async fn accept_loss(
     let new_history =
         (request.generation_id).is_none_or(|id| id == member.store_number.to_string());
     member.is_behind &= !new_history;
+    if member.fails_after_acceptance {
+        return Err(StatusCode::FORBIDDEN);
+    }
     Ok(Json(LossAcceptanceReceipt { new_history }))
 }
 
@@ -231,6 +254,8 @@ async fn list_reports(
             None => page.retracted_ids.push(report_id),
         }
     }
+    let create_proof = |record: &ReportRecord| "00".repeat(28 * record.report.identifiers.len());
+    page.token_proofs = page.reports.iter().map(create_proof).collect();
     if page.reports.len() + page.retracted_ids.len() < 700 {
         page.next_after = None;
     }
@@ -247,14 +272,7 @@ async fn start_member() -> (Client, SharedMember) {
     let router = Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/backup-keys", post(backup_encryption::get_backup_key))
-        .route(
-            "/v1/dispute-backup",
-            get(Json(nilhaven_api::DisputeBackupPage::default())),
-        )
-        .route(
-            "/v1/statistics-backup",
-            get(Json(nilhaven_api::StatisticsPage::default())),
-        )
+        .merge(backup_contents::create_router())
         .route("/v1/loss-acceptances", post(accept_loss))
         .route("/v1/report-state", get(get_report_state))
         .route("/v1/reports", get(list_reports))
@@ -596,8 +614,8 @@ async fn a_damaged_backup_restores_nothing() {
             "incomplete",
         ),
         (
-            BACKUP.replace("\"version\":1", "\"version\":4"),
-            "format version 4",
+            BACKUP.replace("\"version\":1", "\"version\":5"),
+            "format version 5",
         ),
         (
             BACKUP.replace("\"version\":1", "\"version\":2"),

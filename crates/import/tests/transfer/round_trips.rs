@@ -13,7 +13,11 @@ fn generate_values<T>(strategy: impl Strategy<Value = T>, count: usize) -> Vec<T
     Vec::from_iter((0..count).map(|_| strategy.new_tree(&mut runner).unwrap().current()))
 }
 
-fn create_report(report_id: &str, identifier_type: IdentifierType, value: &str) -> ReportRequest {
+pub fn create_report(
+    report_id: &str,
+    identifier_type: IdentifierType,
+    value: &str,
+) -> ReportRequest {
     ReportRequest {
         report_id: report_id.to_owned(),
         identifiers: vec![Identifier::new(identifier_type, value)],
@@ -194,6 +198,32 @@ async fn a_rebuild_takes_an_exported_report_that_is_invalid_today() {
             other_member.lock().reports,
             [("a".to_owned(), Some(expected))].into()
         );
+    }
+}
+
+#[tokio::test]
+async fn only_a_rebuild_saves_the_revisions_of_an_export() {
+    let (client, member) = start_member().await;
+    let report = ReportRequest {
+        revision: 3,
+        ..create_report("a", IdentifierType::Device, "d-1")
+    };
+    member.lock().reports.insert("a".to_owned(), Some(report));
+    for format in [Format::Csv, Format::JsonLines] {
+        for (is_rebuild, expected) in [(true, 3), (false, 1)] {
+            let directory = TempDir::new().unwrap();
+            let job = ImportJob {
+                is_rebuild,
+                ..ImportJob::new(&directory.path().join("input"), "m00".to_owned())
+            };
+            fs::write(&job.input_path, export_bytes(&client, format).await).unwrap();
+            let (other_client, other) = start_member().await;
+            run_job(&other_client, &job).await.unwrap();
+            assert_eq!(
+                other.lock().reports["a"].as_ref().unwrap().revision,
+                expected
+            );
+        }
     }
 }
 

@@ -140,6 +140,9 @@ fn format_entry(entry: &AuditEntry) -> String {
     if let Some(reason) = &entry.reason {
         text += &format!(" reason={reason:?}");
     }
+    if let Some(origin) = entry.restored_from {
+        text += &format!(" restored_from={}", origin.sequence);
+    }
     join_untrusted_lines(&[text])
 }
 

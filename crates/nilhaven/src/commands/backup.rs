@@ -50,6 +50,9 @@ pub struct RestoreArgs {
     /// The organization directory, or a node's keys/, of another member that wrote the backup.
     #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
+    /// Leave out the disputes and their suspensions, which no other member or consortium can restore.
+    #[arg(long)]
+    without_disputes: bool,
     #[command(flatten)]
     upload: UploadArgs,
     #[command(flatten)]
@@ -133,6 +136,7 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
     let source = BackupSource {
         path: &input.path,
         base: args.base.as_deref(),
+        omits_disputes: args.without_disputes,
     };
     let concurrency = args.upload.concurrency.into();
     let summary = block_on(async {
@@ -140,13 +144,15 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
     })?;
     let new_history = (summary.new_history).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
     let disputes = match summary.disputes_skipped {
-        true => {
-            "\ndisputes: not restored, because the backup is of another member, consortium or storage key; suspended reports are expired"
-        }
+        true => "\ndisputes: not restored; review the reports that they had suspended",
+        false => "",
+    };
+    let audit_log = match summary.audit_log_skipped {
+        true => "\naudit log: not restored, because the backup is of another member or consortium",
         false => "",
     };
     let text = format!(
-        "{}\nretractions: {}{disputes}{}{}",
+        "{}\nretractions: {}{disputes}{audit_log}{}{}",
         format_outcomes(&summary.reports),
         summary.retractions,
         new_history.unwrap_or_default(),

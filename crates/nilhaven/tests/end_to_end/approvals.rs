@@ -30,7 +30,7 @@ fn request_needs_an_unexpired_approval_of_its_own_subject_by_another_caller() {
     let run = |token, line: &str| run_command(&mut build_member_command(&cluster, token, line));
     let checker = Some(&*checker);
     let owner = cluster
-        .send_until_available(NODES[0], "GET", "/v1/token-backup", "")
+        .send_until_available(NODES[0], "GET", "/v1/token-backup?backup_version=4", "")
         .json["owner"]
         .take();
     let token =
@@ -82,6 +82,7 @@ fn store_that_has_lost_every_disk_is_restored_with_an_approval() {
     let (cluster, checker) = start_with_checker();
     let build = |token, line: &str| build_member_command(&cluster, token, line);
     cluster.save_report(NODES[0], "case-1", &["d-1"]);
+    let reporter = run_command(&mut build(None, "token create reporter --scope=report"));
     let directory = TestDirectory::create();
     let backup = directory.join("backup").display().to_string();
     run_command(&mut build(
@@ -105,6 +106,18 @@ fn store_that_has_lost_every_disk_is_restored_with_an_approval() {
         Some(&checker),
         "approval grant accept-loss --for=config",
     ));
+    let read_report =
+        || cluster.send_until_available(NODES[0], "GET", "/v1/reports/case-1?restore=true", "");
+    assert_eq!(read_report().status, 404, "the refused restore has written");
+    let path = "/v1/reports/case-1?restore=true";
+    (cluster.send_with_token(
+        NODES[0],
+        reporter.lines().next().unwrap(),
+        "DELETE",
+        path,
+        "",
+    ))
+    .assert_problem(403, "forbidden");
     run_command(&mut build(None, &format!("restore {backup}")));
     cluster.wait_for_flags("m01-0", "d-1", 4, 1);
 }

@@ -95,6 +95,10 @@ fn directory_restores_every_change_across_restarts_and_a_purged_log() {
         incoming[0]["id"].as_str().unwrap()
     ))
     .unwrap();
+    let outcome = json!({"outcomes": [{
+        "query_id": nilhaven_client::create_query_id(), "verdict": "suspicious", "outcome": "fraud",
+    }]});
+    cluster.send_until_available(NODES[0], "POST", "/v1/outcomes", &outcome.to_string());
     save_and_wait(&cluster, directory, "third");
     drop(follower);
     cluster.save_report(NODES[0], "offline", &["offline"]);
@@ -124,6 +128,13 @@ fn directory_restores_every_change_across_restarts_and_a_purged_log() {
     fs::rename(&moved_file, &second_file).unwrap();
     run(&format!("restore {directory}")).unwrap();
     assert_eq!(export_reports(), expected);
+    let statistics = cluster.send_until_available(NODES[0], "GET", "/v1/statistics", "");
+    assert_eq!(statistics.json["confirmed_hits"]["count"], 1);
+    assert!(
+        run("audit list")
+            .unwrap()
+            .contains("save fourth restored_from=")
+    );
     assert_eq!(
         wait_for_incoming(&cluster, NODES[0], 1)[0]["decision"],
         "suspend"

@@ -436,8 +436,7 @@ fn suspended_report_counts_again_when_its_dispute_is_upheld_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the restore has lost the audit log")]
-fn known_issue_audit_log_survives_a_restore_onto_empty_disks() {
+fn audit_log_survives_a_restore_onto_empty_disks() {
     let cluster = TestCluster::start();
     cluster.save_report(NODES[0], "case-1", &["mule"]);
     let has_save = || {
@@ -449,4 +448,5 @@ fn known_issue_audit_log_survives_a_restore_onto_empty_disks() {
     assert!(has_save());
     restore_onto_empty_disks(&cluster);
     assert!(has_save(), "the restore has lost the audit log");
+    run_command(&cluster, &["audit", "verify"]).unwrap();
 }

@@ -7,6 +7,7 @@ use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
 use crate::member::dispute_backup::{decrypt_disputes, encrypt_disputes};
 use crate::member::report_changes::{parse_position, summarize_changes};
 use bytes::Bytes;
+use nilhaven_api::BackupCheck;
 use nilhaven_api::{
     AggregatorLink, AuditEvent, AuditPage, AuditPosition, AuditQuery, Caller, Credential,
     FieldError, Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier, QueryExplanation,
@@ -34,6 +35,12 @@ use crate::member::reports::{convert_record, convert_write_error};
 
 impl Node {
     pub fn describe_recovery_wait(&self) -> Option<String> {
+        let foreign_peers = self.store.list_foreign_peers();
+        if !foreign_peers.is_empty() && !self.store.is_ready() {
+            return Some(format!(
+                "this node's fingerprint key differs from that of the nodes {foreign_peers:?}; give every node the storage keys of the member's organization directory"
+            ));
+        }
         let Some(wait) = self.store.get_recovery_wait() else {
             return self.describe_history_fault();
         };
@@ -350,12 +357,45 @@ impl MemberBackend for Node {
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         let path = self.select_write_path(true).await?;
-        self.tokenize_and_save(reports, &token_proofs, convert_allowance(allowance), path)
-            .await
+        let checksums = super::token_proofs::list_checksums(&reports, &token_proofs);
+        let allowance = convert_allowance(allowance);
+        let outcomes = (self.tokenize_and_save(reports, &token_proofs, allowance, path)).await?;
+        (self.store.restore_checksums(checksums).await).map_err(convert_write_error)?;
+        Ok(outcomes)
     }
 
-    fn prove_tokens(&self, saved: &[SavedReport]) -> Vec<String> {
-        super::token_proofs::prove_tokens(&self.token_proof_key, saved)
+    async fn prove_tokens(&self, saved: &[SavedReport]) -> Result<Vec<String>, Unavailable> {
+        let proofs = super::token_proofs::prove_tokens(&self.store, &self.token_proof_key, saved);
+        proofs.await.map_err(convert_read_error)
+    }
+
+    async fn is_behind(&self) -> bool {
+        self.store.wait_for_history_check().await == Err(nilhaven_store::HistoryError::Behind)
+    }
+
+    async fn restore_audit_entries(
+        &self,
+        restore: nilhaven_api::AuditRestore,
+    ) -> Result<bool, ReportError> {
+        self.select_write_path(true).await?;
+        if restore.owner != self.token_backups.owner {
+            return Ok(false);
+        }
+        (self.store.restore_audit_entries(restore.entries).await).map_err(convert_write_error)?;
+        Ok(true)
+    }
+
+    async fn check_backup(&self, check: BackupCheck) -> Result<bool, Unavailable> {
+        let result = match check {
+            BackupCheck::AuditEntry(position) => self.store.covers_audit_entry(position).await,
+            BackupCheck::Disputes(page) => {
+                match decrypt_disputes(&self.storage_keys, &self.token_backups.owner, &page) {
+                    Some(page) => self.store.has_disputes(&page).await,
+                    None => Ok(false),
+                }
+            }
+        };
+        result.map_err(convert_read_error)
     }
 
     async fn accept_loss(&self, generation_id: Option<&str>) -> Result<bool, ReportError> {
@@ -423,7 +463,7 @@ impl MemberBackend for Node {
         let changes = self.store.read_change_page(parse_position(&after)).await;
         let changes = changes.map_err(convert_read_error)?;
         Ok((
-            summarize_changes(&changes),
+            summarize_changes(&changes, &self.storage_keys, &self.token_backups.owner),
             self.convert_records(changes.records).await,
         ))
     }

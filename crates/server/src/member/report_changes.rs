@@ -1,7 +1,10 @@
 //! The text of a position in the store's changes.
 
 use nilhaven_api::ChangeSummary;
+use nilhaven_crypto::storage::StorageKeys;
 use nilhaven_store::{ChangePage, LogPosition};
+
+use super::dispute_backup::encrypt_disputes;
 
 pub fn parse_position(text: &str) -> Option<LogPosition> {
     let mut fields = text
@@ -15,7 +18,7 @@ pub fn parse_position(text: &str) -> Option<LogPosition> {
     })
 }
 
-pub fn summarize_changes(changes: &ChangePage) -> ChangeSummary {
+pub fn summarize_changes(changes: &ChangePage, keys: &StorageKeys, owner: &str) -> ChangeSummary {
     let LogPosition {
         term,
         leader,
@@ -26,7 +29,10 @@ pub fn summarize_changes(changes: &ChangePage) -> ChangeSummary {
         position: format!("{term:x}-{leader:x}-{index:x}"),
         contiguous: changes.is_contiguous,
         has_more: changes.has_more,
-        disputes_changed: changes.has_dispute_changes,
+        disputes: (changes.dispute_pages.iter())
+            .map(|page| encrypt_disputes(keys, owner, page))
+            .collect(),
+        statistics: changes.statistics_rows.clone(),
         tokens_changed: changes.has_token_changes,
     }
 }

@@ -1,5 +1,6 @@
 //! Tokenizes reports and passes them to the replicated store.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use nilhaven_api::{Identifier, ReportOutcome, ReportState, ValidReport};
@@ -60,11 +61,17 @@ impl Node {
         let identifiers = reports.iter().flat_map(|report| &report.identifiers);
         let unproven = (identifiers.zip(&proven))
             .filter_map(|(identifier, token)| token.is_none().then_some(identifier));
-        let unproven = Vec::from_iter(unproven);
-        let mut evaluated = self
-            .tokenize_reported(&unproven, allowance)
-            .await?
-            .into_iter();
+        // A restore checks the import budget for one evaluation of each distinct identifier in a request.
+        let (mut indexes, mut distinct) = (HashMap::new(), Vec::new());
+        let token_indexes = Vec::from_iter(unproven.map(|identifier| {
+            *indexes.entry(identifier).or_insert_with(|| {
+                distinct.push(identifier);
+                distinct.len() - 1
+            })
+        }));
+        let distinct_tokens = self.tokenize_reported(&distinct, allowance).await?;
+        let mut evaluated =
+            (token_indexes.into_iter()).map_while(|index| distinct_tokens.get(index).copied());
         let mut tokens = (proven.into_iter()).map_while(|token| token.or_else(|| evaluated.next()));
         let reports = reports.into_iter().map(|report| StoredReport {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),

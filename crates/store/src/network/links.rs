@@ -1,4 +1,7 @@
 //! Requests and responses over the transport's frames.
+//!
+//! Each ends with a check value of the sender's fingerprint key. A sibling with another one is ignored,
+//! since its query IDs, tags and backups would differ from the member's.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +21,7 @@ use super::routes::Routes;
 use crate::codec::{decode, encode};
 use crate::config::StoreConfig;
 use crate::error::{StoreError, Unavailability};
+use crate::storage::snapshot::compute_key_check;
 
 const MAX_QUEUED_REQUESTS: usize = 256;
 const MAX_QUEUED_FRAMES: usize = 1024;
@@ -43,6 +47,9 @@ struct Router {
     member: MemberId,
     local: u8,
     peers: BTreeSet<u8>,
+    key_check: [u8; 8],
+    /// The siblings whose last frame had another `key_check`.
+    foreign_peers: Mutex<BTreeSet<u8>>,
     started_at: Instant,
     routes: Mutex<Routes>,
     link_changes: Notify,
@@ -95,6 +102,16 @@ impl Router {
         });
     }
 
+    /// Ends the use of the link to `peer`, until it connects again.
+    fn exclude_foreign_peer(&self, peer: u8) {
+        self.change_routes(|routes| routes.remove_link(peer));
+        if self.foreign_peers.lock().insert(peer) {
+            tracing::error!(peer, "ignoring a sibling that has another fingerprint key");
+            // It may have got no frame yet, and must notice the difference too.
+            drop((self.outgoing_frames).try_send((peer, Frame::Pong { sent_at_ms: 0 })));
+        }
+    }
+
     /// When a queue is full, the frame is dropped. Its caller times out and retries.
     fn handle_frame(&self, peer: u8, frame: &[u8], is_forwarded: bool) {
         let queue_frame = |receiver, frame| drop(self.outgoing_frames.try_send((receiver, frame)));
@@ -140,9 +157,15 @@ impl Handler for Router {
             return;
         };
         match event {
-            Event::Connected(_) => self.change_routes(|routes| routes.add_link(peer)),
+            Event::Connected(_) => {
+                self.foreign_peers.lock().remove(&peer);
+                self.change_routes(|routes| routes.add_link(peer));
+            }
             Event::Disconnected(_) => self.change_routes(|routes| routes.remove_link(peer)),
-            Event::Frame(_, frame) => return self.handle_frame(peer, &frame, false),
+            Event::Frame(_, frame) => match frame.strip_suffix(&self.key_check) {
+                Some(frame) => return self.handle_frame(peer, frame, false),
+                None => self.exclude_foreign_peer(peer),
+            },
         }
         self.link_changes.notify_one();
     }
@@ -185,6 +208,8 @@ impl Links {
             member,
             local,
             peers,
+            key_check: compute_key_check(&config.storage_keys.derive_search_key()).to_le_bytes(),
+            foreign_peers: Mutex::default(),
             started_at: Instant::now(),
             routes: Mutex::default(),
             link_changes: Notify::new(),
@@ -235,6 +260,10 @@ impl Links {
     /// Returns the siblings that this node reaches, directly or through another one.
     pub(crate) fn list_connected_peers(&self) -> BTreeSet<u8> {
         self.router.routes.lock().list_reachable(&self.router.peers)
+    }
+
+    pub(crate) fn list_foreign_peers(&self) -> BTreeSet<u8> {
+        self.router.foreign_peers.lock().clone()
     }
 
     /// Sends `request` to `node`, which may be the local node, and waits for the response.
@@ -323,12 +352,14 @@ impl Links {
     }
 
     fn send_frame(&self, node: u8, frame: &Frame) -> bool {
+        let mut bytes = encode(frame);
+        bytes.extend_from_slice(&self.router.key_check);
         self.endpoint.send(
             NodeId::Member {
                 member: self.router.member,
                 node,
             },
-            encode(frame).into(),
+            bytes.into(),
         )
     }
 }

@@ -10,9 +10,16 @@ use serde::de::DeserializeOwned;
 
 use super::schema::{Record, create_checksum_key, create_former_tokens_key};
 use super::search::list_search_keys;
+use super::state::State;
 use super::transaction::Transaction;
 use crate::codec::{decode, encode};
 use crate::report::{ReportState, SaveOutcome, StoredReport};
+
+impl State {
+    pub(crate) fn read_original_checksum(&self, report_id: &str) -> io::Result<Option<u32>> {
+        self.read_value(&create_checksum_key(report_id))
+    }
+}
 
 impl Transaction<'_> {
     pub(super) fn amend_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
@@ -53,6 +60,19 @@ impl Transaction<'_> {
         }
         Ok(report.content.revision > FIRST_REVISION
             || self.read_checksum(&report.content.report_id)? == Some(report.compute_checksum()))
+    }
+
+    /// Returns whether the report has gained `checksum`, because it is amended and had none.
+    pub(super) fn restore_checksum(&mut self, report_id: &str, checksum: u32) -> io::Result<bool> {
+        let report = self
+            .read_record(report_id)?
+            .and_then(|record| record.report);
+        let is_missing = report.is_some_and(|report| report.content.revision > FIRST_REVISION)
+            && self.read_checksum(report_id)?.is_none();
+        if is_missing {
+            (self.pending_rows).insert(create_checksum_key(report_id), Some(encode(&checksum)));
+        }
+        Ok(is_missing)
     }
 
     fn read_checksum(&self, report_id: &str) -> io::Result<Option<u32>> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::state::State;
 use super::transaction::Transaction;
-use crate::codec::{create_corruption_error, encode};
+use crate::codec::{create_corruption_error, deserialize_appended, encode};
 
 const BOUNDS_KEY: &[u8] = b"j";
 /// Bounds the duration of one transaction.
@@ -40,11 +40,13 @@ impl AuditRecord {
 }
 
 #[derive(Serialize, Deserialize)]
-struct AuditRow {
+pub(super) struct AuditRow {
     unix_time_ms: Option<i64>,
     record: AuditRecord,
     previous_hash: [u8; 32],
-    hash: [u8; 32],
+    pub hash: [u8; 32],
+    #[serde(deserialize_with = "deserialize_appended")]
+    restored_from: Option<AuditPosition>,
 }
 
 impl AuditRow {
@@ -60,6 +62,7 @@ impl AuditRow {
             reason: record.reason.clone(),
             report_count: record.report_count,
             report_tags: hex::encode(record.report_tags.as_flattened()),
+            restored_from: self.restored_from,
             previous_hash: AuditHash(self.previous_hash),
             hash: AuditHash(self.hash),
         }
@@ -73,16 +76,26 @@ struct Bounds {
     head: AuditPosition,
 }
 
-fn create_entry_key(sequence: u64) -> Vec<u8> {
+pub(super) fn create_entry_key(sequence: u64) -> Vec<u8> {
     [BOUNDS_KEY, &sequence.to_be_bytes()].concat()
 }
 
 impl Transaction<'_> {
     pub(super) fn append_audit_entry(&mut self, record: &AuditRecord) -> io::Result<()> {
+        self.append_audit_row(record, self.unix_time_ms, None)
+    }
+
+    pub(super) fn append_audit_row(
+        &mut self,
+        record: &AuditRecord,
+        unix_time_ms: Option<i64>,
+        restored_from: Option<AuditPosition>,
+    ) -> io::Result<()> {
         let mut bounds: Bounds = self.read_value(BOUNDS_KEY)?.unwrap_or_default();
         let sequence = bounds.head.sequence + 1;
         let mut row = AuditRow {
-            unix_time_ms: self.unix_time_ms,
+            unix_time_ms,
+            restored_from,
             record: record.clone(),
             previous_hash: bounds.head.hash.0,
             hash: [0; 32],
@@ -178,6 +191,7 @@ mod tests {
             reason: Some("r".into()),
             report_count: 1,
             report_tags: "4142434445464748".into(),
+            restored_from: None,
             previous_hash: AuditHash([1; 32]),
             hash: AuditHash([2; 32]),
         };

@@ -51,7 +51,7 @@ impl SavedDispute {
         }
     }
 
-    fn count_reports(&self) -> usize {
+    pub(crate) fn count_reports(&self) -> usize {
         match self {
             Self::Own(_) => 0,
             Self::MatchedV4(dispute, _) => dispute.report_ids.len(),

@@ -108,9 +108,9 @@ impl Staging {
         !self.outdated_builds.is_empty()
     }
 
-    /// Returns the log index of the last staged report, if some entry waits for a commit to start.
-    pub(crate) fn get_uncommitted_index(&self) -> Option<u64> {
-        self.has_hidden_entries.then_some(self.last_staged_index)
+    /// Returns the log index of the last staged report, if some entry waits for a commit to start or finish.
+    pub(crate) fn get_hidden_index(&self) -> Option<u64> {
+        (self.has_hidden_entries || self.is_committing()).then_some(self.last_staged_index)
     }
 
     pub(super) fn retain_builds(&mut self, exists: impl Fn(&BuildId) -> bool) {

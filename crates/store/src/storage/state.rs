@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 use super::batch_sequence::SEQUENCE_PREFIX;
 use super::engine::{RECORDS_KEYSPACE, convert_error, sync_database};
 use super::erasure::Erasure;
+use super::ineffective_operations::IneffectiveOperations;
 use super::level_rules::LevelRules;
 use super::packed_id::parse_report_id;
 use super::read_ahead::{MIN_PARALLEL_ITEMS, create_helper};
@@ -129,6 +130,7 @@ pub(crate) struct State {
     pub erasure: Mutex<Erasure>,
     /// No entry after this log index has created or retracted a report.
     pub last_write_index: AtomicU64,
+    pub ineffective_operations: Mutex<IneffectiveOperations>,
     /// The log index of the last `Operation::RequestSweep` since the state was opened, or 0.
     pub last_sweep_request_index: AtomicU64,
     pub(super) lane_starts: LaneStarts,
@@ -232,6 +234,7 @@ impl State {
             disputed_tokens: RwLock::default(),
             erasure: Mutex::default(),
             last_write_index: AtomicU64::default(),
+            ineffective_operations: Mutex::default(),
             last_sweep_request_index: AtomicU64::default(),
             lane_starts: LaneStarts::default(),
             activation_deadline_ms: AtomicU64::default(),

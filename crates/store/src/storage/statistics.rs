@@ -81,7 +81,7 @@ fn create_day_key(prefix: &[u8], unix_day: u32) -> Vec<u8> {
     [prefix, &unix_day.to_be_bytes()].concat()
 }
 
-fn create_row_key(row: &StatisticsRow) -> Vec<u8> {
+pub(crate) fn create_row_key(row: &StatisticsRow) -> Vec<u8> {
     match row {
         StatisticsRow::Counts {
             unix_day,

@@ -266,6 +266,13 @@ impl<'a> Transaction<'a> {
             Operation::Audit(record) => self
                 .append_audit_entry(record)
                 .map(|()| Outcome::Applied(true)),
+            Operation::RestoreAuditEntry(entry) => self
+                .restore_audit_entry(entry)
+                .map(|()| Outcome::Applied(true)),
+            Operation::RestoreChecksum {
+                report_id,
+                checksum,
+            } => (self.restore_checksum(report_id, *checksum)).map(Outcome::Applied),
             Operation::PruneAudit(through) => {
                 self.prune_audit_entries(*through).map(Outcome::Applied)
             }
@@ -286,6 +293,8 @@ impl<'a> Transaction<'a> {
             .map(apply_operation)
             .collect::<io::Result<_>>()?;
         self.record_created_reports(&command.operations, &outcomes)?;
+        let log_index = self.progress.get_position().index;
+        (self.state.ineffective_operations.lock()).record_outcomes(log_index, &outcomes);
         let changes = [
             Outcome::Save(SaveOutcome::Created),
             Outcome::Save(SaveOutcome::Amended),
@@ -293,7 +302,6 @@ impl<'a> Transaction<'a> {
             Outcome::Dispute(DisputeOutcome::Decided),
         ];
         if outcomes.iter().any(|outcome| changes.contains(outcome)) {
-            let log_index = self.progress.get_position().index;
             (self.state.last_write_index).store(log_index, Ordering::Release);
         }
         self.refresh_timelines()?;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use nilhaven_api::{OutcomeRecord, PaymentOutcome, StatisticsRow, Verdict};
+
 use crate::harness::{Group, create_reports, save_with_retries, wait_until};
 
 #[tokio::test]
@@ -54,4 +56,29 @@ async fn pages_from_any_node_have_every_change_until_the_log_is_purged() {
             .unwrap()
             .is_contiguous
     );
+}
+
+#[tokio::test]
+async fn page_has_changed_outcomes_and_no_repeated_save() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    save_with_retries(store, create_reports(0..10)).await;
+    let start = store.read_change_page(None).await.unwrap().position;
+    store.stage_reports(create_reports(0..11)).await.unwrap();
+    let row = StatisticsRow::Outcome(OutcomeRecord {
+        query_id: "01900000-0000-7000-8000-000000000001".parse().unwrap(),
+        verdict: Verdict::Suspicious,
+        outcome: PaymentOutcome::Fraud,
+        amount_minor: None,
+        currency: None,
+        revision: 1,
+    });
+    store
+        .save_statistics_rows(vec![row.clone()], false)
+        .await
+        .unwrap();
+    let changes = store.read_change_page(Some(start)).await.unwrap();
+    let report_ids = changes.records.iter().map(|record| &record.report_id);
+    assert_eq!(Vec::from_iter(report_ids), ["report-10"]);
+    assert_eq!(changes.statistics_rows, [row]);
 }

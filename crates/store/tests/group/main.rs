@@ -2,6 +2,7 @@
 
 mod api_tokens;
 mod attestation;
+mod backup;
 mod changes;
 mod clock_errors;
 mod coming_days;

@@ -414,3 +414,24 @@ async fn normalization_version_is_recorded_while_a_node_is_down() {
     store.set_normalization_version(3).await.unwrap();
     assert_eq!(store.get_normalization_version().await.unwrap(), 3);
 }
+
+#[tokio::test]
+async fn empty_node_with_another_fingerprint_key_does_not_join() {
+    let mut group = Group::start(3).await;
+    group.kill_node(0);
+    group.erase_disk(0);
+    let mut config = group.create_config(0);
+    let foreign_key = nilhaven_crypto::FingerprintKey::from_bytes([99; 32]);
+    config.storage_keys = nilhaven_crypto::storage::StorageKeys::new(foreign_key);
+    let foreign = group.start_store(config);
+    crate::harness::wait_until("every node has noticed the other key", || {
+        foreign.list_foreign_peers() == [1, 2]
+            && (group.list_running()).all(|(_, store)| store.list_foreign_peers() == [0])
+    })
+    .await;
+    assert!(!foreign.is_ready() && foreign.get_status().connected_peers.is_empty());
+    drop(foreign);
+    group.erase_disk(0);
+    group.start_node(0);
+    group.wait_until_ready().await;
+}

@@ -191,6 +191,26 @@ async fn abandoned_import_is_committed() {
 }
 
 #[tokio::test]
+async fn commit_of_an_abandoned_import_passes_the_write_gate_until_it_has_finished() {
+    let mut group = Group::new(1);
+    group.options.staging_idle_timeout_ms = 500;
+    group.start_all().await;
+    let store = find_publisher(&group).await;
+    let gate_count = Arc::new(AtomicU32::new(0));
+    let counter = gate_count.clone();
+    stage_after_publication(store, 0..1000).await;
+    store.set_write_gate(Arc::new(move |_, _| {
+        counter.fetch_add(1, Ordering::SeqCst);
+        Box::pin(async { true })
+    }));
+    // No shard is rebuilt, so the commit stays unfinished.
+    crate::harness::wait_until("two writes have reached the gate", || {
+        gate_count.load(Ordering::SeqCst) >= 2
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn staging_pauses_before_the_delta_overflows() {
     let group = Group::start(1).await;
     let store = find_publisher(&group).await;

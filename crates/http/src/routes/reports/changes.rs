@@ -24,7 +24,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             (entry.with_report_count(saved.len()).record(&*self.backend)).await?;
         }
         let page = ReportPage {
-            token_proofs: self.backend.prove_tokens(&saved),
+            token_proofs: self.backend.prove_tokens(&saved).await?,
             next_after: None,
             ..build_page(saved)
         };

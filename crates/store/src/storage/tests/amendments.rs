@@ -5,9 +5,7 @@ use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
 use crate::config::StoreOptions;
-use crate::raft_types::{Operation, Outcome};
-use crate::report::SaveOutcome;
-use crate::storage::transaction::Transaction;
+use crate::raft_types::Operation;
 use crate::test_data::{create_entry, create_report};
 
 #[tokio::test]
@@ -65,23 +63,4 @@ async fn late_retry_of_a_replaced_amendment_needs_another_erasure() {
     let state = storage.machine.get_current().state;
     assert_eq!(state.index.get(&Token([2; 16])), None);
     assert_eq!(state.erasure.lock().pending_since_ms, Some(8));
-}
-
-#[tokio::test]
-#[should_panic(expected = "the original save is a conflict")]
-async fn known_issue_original_save_of_an_amended_report_is_a_conflict_after_a_restore() {
-    let directory = TempDir::new().unwrap();
-    let storage = open_storage(directory.path(), &StoreOptions::default())
-        .await
-        .unwrap();
-    let (original, mut restored) = (create_report("case-1", &[1]), create_report("case-1", &[2]));
-    restored.content.revision = 2;
-    let entry = create_entry(0, Some(7), [restored, original].map(Operation::Save).into());
-    let current = storage.machine.get_current();
-    let mut transaction = Transaction::new(&current.state, current.progress).unwrap();
-    let outcomes = transaction.apply_entry(&entry).unwrap();
-    assert!(
-        outcomes[1] == Outcome::Save(SaveOutcome::Duplicate),
-        "the original save is a conflict"
-    );
 }

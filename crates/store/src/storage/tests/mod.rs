@@ -6,6 +6,7 @@ mod audit;
 mod coming_days;
 mod disk_faults;
 mod dispute_backup;
+mod dispute_comparison;
 mod disputes;
 mod disputes_v4;
 mod encryption;

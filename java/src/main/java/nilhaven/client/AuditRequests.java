@@ -30,6 +30,9 @@ final class AuditRequests {
                 body.getInt("report_count"),
                 body.getString("report_tags"),
                 body.getString("previous_hash"),
-                body.getString("hash"));
+                body.getString("hash"),
+                body.has("restored_from")
+                        ? body.get("restored_from", JsonObject.class).get("sequence", Long.class)
+                        : null);
     }
 }

@@ -1,0 +1,47 @@
+//! The backup format's version, and the bodies of `POST /v1/audit-restores` and `POST /v1/backup-checks`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AuditEntry, AuditPosition, EncryptedDisputes};
+
+/// The version of the backup format. A node gives its API tokens only to a client that writes this one,
+/// since an earlier one would omit part of the member's data.
+pub const BACKUP_VERSION: u32 = 4;
+
+/// In an element of [`crate::ReportPage::token_proofs`], it precedes the checksum of an amended
+/// report's original content, by which a store recognizes a retry of the save.
+pub const CHECKSUM_SEPARATOR: char = '.';
+
+/// Body of `POST /v1/audit-restores`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuditRestore {
+    /// See [`crate::TokenBackup::owner`].
+    pub owner: String,
+    /// Up to [`crate::limits::MAX_PAGE_AUDIT_ENTRIES`] entries, in the order of their log.
+    pub entries: Vec<AuditEntry>,
+}
+
+/// The answer to `POST /v1/audit-restores`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditRestoreReceipt {
+    /// Whether the entries are this member's. If not, none was added.
+    pub restored: bool,
+}
+
+/// Body of `POST /v1/backup-checks`: a part of a backup that only a node can compare with the member's data.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupCheck {
+    /// Disputes, of which the member must have the same decision or a later one.
+    Disputes(EncryptedDisputes),
+    /// An entry that the member's audit log must have, have restored, or have pruned.
+    AuditEntry(AuditPosition),
+}
+
+/// The answer to `POST /v1/backup-checks`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupCheckReceipt {
+    /// Whether the member has it. It is false for disputes that the node cannot decrypt.
+    pub present: bool,
+}

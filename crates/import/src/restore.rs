@@ -1,0 +1,367 @@
+//! Restores the files of a backup (journal/design/merging-backups.md).
+//!
+//! A store that is current counts each write at once. So the order of the writes ensures that no
+//! identifier is ever flagged that the complete restore leaves unflagged.
+
+use std::{path::Path, pin::pin, sync::Arc};
+
+use futures::{Stream, StreamExt, TryStreamExt};
+use nilhaven_api::{
+    EncryptedDisputes, HistoryState, LossAcceptanceRequest, ReportOutcome, RetractionRestore,
+    TokenRestoreReceipt,
+};
+use nilhaven_client::Client;
+use nilhaven_crypto::storage::StorageKeys;
+use serde::Serialize;
+
+use crate::{
+    ImportError, OutcomeCounts,
+    backup_audit::restore_audit_entries,
+    backup_encryption::try_each_node,
+    backup_file::{BackupFile, BackupReader, Entry, Line, LineKind, parse_entry},
+    backup_follow::open_followed_backups,
+    backup_levels::restore_service_levels,
+    backup_tokens::TokenLine,
+    restore_budget::check_import_budget,
+    restore_entries::{Entries, parse_entries},
+    restore_plan::RestorePlan,
+    restore_revisions::RevisionSelection,
+    upload::{Uploader, stream_batches},
+};
+
+const SUMMARY_CONFLICT_COUNT: usize = 10;
+const MAX_RESTORE_ATTEMPTS: usize = 3;
+
+/// The files of a restore.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupSource<'a> {
+    /// The backup, or the directory of [`crate::follow_backup`].
+    pub path: &'a Path,
+    /// The full backup against which that was written, if it is differential.
+    pub base: Option<&'a Path>,
+    /// Whether the disputes are left out. No other member or consortium can restore them.
+    pub omits_disputes: bool,
+}
+
+impl<'a, P: AsRef<Path> + ?Sized> From<&'a P> for BackupSource<'a> {
+    fn from(path: &'a P) -> Self {
+        Self {
+            path: path.as_ref(),
+            base: None,
+            omits_disputes: false,
+        }
+    }
+}
+
+impl BackupSource<'_> {
+    /// Returns the files from the oldest to the newest.
+    async fn open_files(
+        self,
+        client: &Client,
+        keys: Option<&StorageKeys>,
+    ) -> Result<Vec<BackupFile>, ImportError> {
+        if self.path.is_dir() && self.base.is_none() {
+            return open_followed_backups(client, self.path, keys).await;
+        }
+        let file = BackupFile::open(client, self.path, keys).await?;
+        let Some(base_path) = self.base else {
+            return (file.header.base_id)
+                .is_none()
+                .then(|| vec![file])
+                .ok_or(ImportError::BaseMissing);
+        };
+        let base = BackupFile::open(client, base_path, keys).await?;
+        if file.header.base_id.as_ref() != Some(&base.id) {
+            return Err(ImportError::WrongBase(base.path));
+        }
+        Ok(vec![base, file])
+    }
+}
+
+/// The result of a restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct RestoreSummary {
+    /// The outcomes of the backup's reports.
+    #[serde(flatten)]
+    pub reports: OutcomeCounts,
+    /// Retractions that were applied.
+    pub retractions: u64,
+    /// The first few IDs with the outcome `conflict`.
+    pub first_conflicts: Vec<String>,
+    /// Whether the store was behind, and has started a new history from the restored reports.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub new_history: bool,
+    /// Whether the backup has disputes, and [`BackupSource::omits_disputes`] is set.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub disputes_skipped: bool,
+    /// Whether the backup has the audit log of another member or consortium, which is not restored.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub audit_log_skipped: bool,
+    /// The outcome of the backup's API tokens, if it has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<TokenRestoreReceipt>,
+}
+
+/// Verifies the checksums of `source`, then adds its contents to the member. Reports that the member
+/// already has or has retracted are unchanged, so an interrupted restore can be repeated. It starts
+/// over if the store may have been replaced meanwhile, and accepts only a loss that preceded the call.
+/// `on_progress` gets the completed and the total number of reports and retractions.
+///
+/// `keys` are those of the member that wrote the backup, if that is another one.
+pub async fn restore_backup(
+    client: &Client,
+    source: impl Into<BackupSource<'_>>,
+    keys: Option<&StorageKeys>,
+    concurrency: usize,
+    mut on_progress: impl FnMut(u64, u64),
+) -> Result<RestoreSummary, ImportError> {
+    let (source, uploader) = (source.into(), Uploader::connect(client, true).await?);
+    let mut store = uploader.identify_store().await?;
+    let plan = RestorePlan::create(source.open_files(&uploader.client, keys).await?)?;
+    check_import_budget(&uploader, &plan)?;
+    let attempt = RestoreAttempt {
+        uploader: &uploader,
+        plan: &plan,
+        concurrency: concurrency.max(1),
+        omits_disputes: source.omits_disputes,
+    };
+    for _ in 0..MAX_RESTORE_ATTEMPTS {
+        let mut completed_count = 0;
+        let on_entries = |count| {
+            completed_count += count;
+            on_progress(completed_count, plan.entry_count);
+        };
+        let mut summary = attempt.write_contents(on_entries).await?;
+        let mut later = uploader.identify_store().await?;
+        if later.is_behind && !store.is_behind {
+            break;
+        }
+        let mut is_complete = !store.is_replaced_by(&later) && store.is_behind == later.is_behind;
+        if is_complete && store.is_behind {
+            let result = accept_loss(&uploader.client, Some(store.id.clone())).await;
+            // The advised `accept-loss` does not read the backup, and so would leave `config` valid.
+            if let (Err(_), Some(token_line)) = (&result, &plan.token_line) {
+                (token_line.restore_all_tokens(client).await)
+                    .map_err(ImportError::RestoreUnfinished)?;
+            }
+            summary.new_history = result?;
+            is_complete = summary.new_history;
+            if !is_complete {
+                later = uploader.identify_store().await?;
+            }
+        }
+        if !is_complete {
+            store = later;
+            continue;
+        }
+        // This is the last request, because it can revoke the token of `client`.
+        if let Some(token_line) = &plan.token_line {
+            let receipt = (token_line.restore_all_tokens(client).await)
+                .map_err(ImportError::RestoreUnfinished)?;
+            summary.tokens = Some(receipt);
+        } else if summary.new_history {
+            summary.tokens = (TokenLine::restore_config_revocation(client).await)
+                .map_err(ImportError::RestoreUnfinished)?;
+        }
+        return Ok(summary);
+    }
+    Err(ImportError::StoreReplaced)
+}
+
+/// Returns whether the store with `generation_id` has started a new history. It waits for as long as
+/// a scoring service makes progress with the restored reports.
+async fn accept_loss(client: &Client, generation_id: Option<String>) -> Result<bool, ImportError> {
+    let (acceptance, mut applied_index) = (LossAcceptanceRequest { generation_id }, 0);
+    loop {
+        let error = match client.accept_loss_of(&acceptance).await {
+            Ok(receipt) => return Ok(receipt.new_history),
+            Err(error) => error,
+        };
+        let store = client.get_status().await?.node.store.unwrap_or_default();
+        if !(error.is_transient() && is_sweep_advancing(&store, applied_index)) {
+            let has_started = store.history == Some(HistoryState::Current)
+                && store.generation_id == acceptance.generation_id;
+            let option = (acceptance.generation_id).map(|id| format!(" --generation-id {id}"));
+            let option = option.unwrap_or_default();
+            return Err(match has_started {
+                true => ImportError::HistoryUnconfirmed { option, error },
+                false => ImportError::LossNotAccepted { option, error },
+            });
+        }
+        applied_index = store.applied_index;
+    }
+}
+
+/// A `scoring_error` says nothing of that, since a sweep passes the identifiers that the service refuses.
+fn is_sweep_advancing(store: &nilhaven_api::StoreState, earlier_index: u64) -> bool {
+    store.history == Some(HistoryState::Behind) && store.applied_index > earlier_index
+}
+
+/// Returns the batches of the lines of `file` that have one of `kinds`.
+pub(crate) fn stream_lines(
+    file: &BackupFile,
+    kinds: &'static [LineKind],
+) -> Result<impl Stream<Item = Result<Vec<Line>, ImportError>> + use<>, ImportError> {
+    let mut reader = BackupReader::open(file)?;
+    Ok(stream_batches(move || reader.read_batch(kinds)))
+}
+
+struct RestoreAttempt<'a> {
+    uploader: &'a Uploader,
+    plan: &'a RestorePlan,
+    concurrency: usize,
+    omits_disputes: bool,
+}
+
+impl RestoreAttempt<'_> {
+    /// `on_progress` gets the size of each completed batch of reports and retractions.
+    async fn write_contents(
+        &self,
+        on_progress: impl FnMut(u64),
+    ) -> Result<RestoreSummary, ImportError> {
+        let client = &self.uploader.client;
+        if let Some(token_line) = &self.plan.token_line {
+            token_line.restore_named_tokens(client).await?;
+        }
+        // A suspension must precede its report.
+        self.restore_disputes().await?;
+        let audit_files = self.plan.list_files_with(LineKind::Audit);
+        let (mut summary, is_own_audit_log) = futures::try_join!(
+            self.restore_reports(on_progress),
+            restore_audit_entries(client, audit_files)
+        )?;
+        // Release 0.6.0 wrote a suspension into its report, which the dispute now corrects.
+        self.restore_disputes().await?;
+        self.restore_statistics().await?;
+        summary.audit_log_skipped = !is_own_audit_log;
+        summary.disputes_skipped =
+            self.omits_disputes && (self.plan.list_files_with(LineKind::Disputes).next()).is_some();
+        Ok(summary)
+    }
+
+    async fn restore_reports(
+        &self,
+        mut on_progress: impl FnMut(u64),
+    ) -> Result<RestoreSummary, ImportError> {
+        let mut summary = RestoreSummary::default();
+        for (file, kinds) in self.plan.list_report_passes() {
+            let results = stream_lines(file, kinds)?
+                .map(|lines| async { self.restore_batch(file, lines?).await })
+                .buffer_unordered(self.concurrency);
+            let mut results = pin!(results);
+            while let Some((outcomes, retraction_count)) = results.try_next().await? {
+                on_progress(outcomes.len() as u64 + retraction_count);
+                summary.retractions += retraction_count;
+                for (report_id, outcome) in outcomes {
+                    summary.reports.add_outcome(outcome);
+                    if outcome == ReportOutcome::Conflict
+                        && summary.first_conflicts.len() < SUMMARY_CONFLICT_COUNT
+                    {
+                        summary.first_conflicts.push(report_id);
+                    }
+                }
+            }
+        }
+        Ok(summary)
+    }
+
+    /// Returns the outcome of each report, and the number of retractions.
+    async fn restore_batch(
+        &self,
+        file: &BackupFile,
+        lines: Vec<Line>,
+    ) -> Result<(Vec<(String, ReportOutcome)>, u64), ImportError> {
+        let uploader = self.uploader;
+        let revisions: Arc<RevisionSelection> = self.plan.revisions.clone();
+        let uses_proofs = uploader.accepts_proofs_of(file.header.token_proof_key.as_deref());
+        let parse_lines = move || parse_entries(&lines, &revisions, uses_proofs);
+        let Entries {
+            reports,
+            token_proofs,
+            retracted_ids,
+            replaced_ids,
+            levels,
+        } = (tokio::task::spawn_blocking(parse_lines).await).expect("the parser panicked")?;
+        let retraction_count = retracted_ids.len() as u64;
+        if retraction_count > 0 {
+            let restore = RetractionRestore {
+                report_ids: retracted_ids,
+            };
+            uploader.client.restore_retractions(&restore).await?;
+        }
+        let report_ids = Vec::from_iter(reports.iter().map(|report| report.report_id.clone()));
+        let outcomes = uploader.upload_reports(reports, token_proofs).await?;
+        restore_service_levels(&uploader.client, &levels).await?;
+        let replaced = (replaced_ids.into_iter()).map(|id| (id, ReportOutcome::Duplicate));
+        let outcomes = report_ids.into_iter().zip(outcomes).chain(replaced);
+        Ok((outcomes.collect(), retraction_count))
+    }
+
+    /// Passes each entry of `kind` in any file to `restore_entry`, in no order.
+    async fn restore_entries(
+        &self,
+        kind: &'static [LineKind; 1],
+        restore_entry: impl AsyncFn(Entry) -> Result<(), ImportError>,
+    ) -> Result<(), ImportError> {
+        for file in self.plan.list_files_with(kind[0]) {
+            stream_lines(file, kind)?
+                .map_ok(|lines| futures::stream::iter(lines).map(|line| parse_entry(&line)))
+                .try_flatten()
+                .try_for_each_concurrent(self.concurrency, |entry| restore_entry(entry))
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn restore_disputes(&self) -> Result<(), ImportError> {
+        if self.omits_disputes {
+            return Ok(());
+        }
+        let restore_entry = async |entry| match entry {
+            Entry::Disputes(page) => restore_dispute_page(&self.uploader.client, &page).await,
+            _ => Ok(()),
+        };
+        (self.restore_entries(&[LineKind::Disputes], restore_entry)).await
+    }
+
+    async fn restore_statistics(&self) -> Result<(), ImportError> {
+        let restore_entry = async |entry| {
+            if let Entry::Statistics(mut restore) = entry {
+                (restore.rows).retain(|row| self.plan.revisions.is_row_selected(row));
+                if !restore.rows.is_empty() {
+                    self.uploader.client.restore_statistics(&restore).await?;
+                }
+            }
+            Ok(())
+        };
+        (self.restore_entries(&[LineKind::Statistics], restore_entry)).await
+    }
+}
+
+async fn restore_dispute_page(
+    client: &Client,
+    page: &EncryptedDisputes,
+) -> Result<(), ImportError> {
+    let restore_page = async |client: Client| {
+        let receipt = client.restore_disputes(page).await?;
+        Ok(receipt.restored.then_some(()))
+    };
+    (try_each_node(client, restore_page).await?).ok_or(ImportError::DisputesUnreadable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refused_identifier_does_not_end_the_wait_for_an_advancing_sweep() {
+        let store = nilhaven_api::StoreState {
+            history: Some(HistoryState::Behind),
+            scoring_error: Some("the scoring service refuses an identifier".to_owned()),
+            applied_index: 8,
+            ..Default::default()
+        };
+        assert!(is_sweep_advancing(&store, 7));
+        assert!(!is_sweep_advancing(&store, 8));
+    }
+}

@@ -1,0 +1,152 @@
+//! Converts the lines of a backup to the reports and retractions that a restore sends.
+
+use nilhaven_api::{
+    FieldError, ReportRequest, Role, Rules, ServiceLevel, ValidReport, check_identifier_count,
+    limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers, validate_report_id,
+};
+use nilhaven_crypto::token_proof::PROOF_BYTES;
+
+use crate::{
+    ImportError,
+    backup_file::{Entry, Line, create_damage_error},
+    backup_levels::split_token_proof,
+    restore_revisions::RevisionSelection,
+    upload::TokenProof,
+};
+
+/// A device has up to three forms, besides a spelling that only release 0.4.0 accepted.
+const MAX_EXPORTED_IDENTIFIERS: usize = 4 * MAX_REPORT_IDENTIFIERS;
+
+#[derive(Default)]
+pub(crate) struct Entries {
+    pub reports: Vec<ValidReport>,
+    /// One for each report.
+    pub token_proofs: Vec<TokenProof>,
+    pub retracted_ids: Vec<String>,
+    /// The reports that are left out, because another line replaces them.
+    pub replaced_ids: Vec<String>,
+    pub levels: Vec<ServiceLevel>,
+}
+
+/// `uses_proofs` is whether the member accepts the token proofs of the lines.
+pub(crate) fn parse_entries(
+    lines: &[Line],
+    revisions: &RevisionSelection,
+    uses_proofs: bool,
+) -> Result<Entries, ImportError> {
+    let mut entries = Entries::default();
+    for (line, bytes) in lines {
+        let result = match serde_json::from_slice(bytes) {
+            Ok(Entry::Report(entry)) if !revisions.is_report_selected(&entry.report) => {
+                entries.replaced_ids.push(entry.report.report_id);
+                Ok(())
+            }
+            Ok(Entry::Report(entry)) => validate_report(&entry.report).map(|report| {
+                entries.levels.extend(entry.list_service_levels());
+                let (proofs, checksum) = split_token_proof(&entry.token_proof);
+                entries.token_proofs.push(match uses_proofs {
+                    true => TokenProof {
+                        unproven_count: count_unproven(&entry.report, &report, proofs),
+                        text: entry.token_proof,
+                    },
+                    false => TokenProof {
+                        unproven_count: report.identifiers.len(),
+                        text: checksum.to_owned(),
+                    },
+                });
+                entries.reports.push(report);
+            }),
+            Ok(Entry::Retracted(id)) => {
+                validate_report_id(&id).map(|()| entries.retracted_ids.push(id))
+            }
+            _ => {
+                return Err(create_damage_error(
+                    *line,
+                    "expected a report or a retraction",
+                ));
+            }
+        };
+        result.map_err(|error| create_damage_error(*line, &error.to_string()))?;
+    }
+    Ok(entries)
+}
+
+/// Returns the number of identifiers of `report` that need the OPRF. `proofs` has one for each suspect as
+/// `saved` spells it, and since backup version 4 one more for each that has another canonical form.
+fn count_unproven(saved: &ReportRequest, report: &ValidReport, proofs: &str) -> usize {
+    let suspects = || (saved.identifiers.iter()).filter(|saved| saved.role == Role::Suspect);
+    let changed = report.identifiers.iter().filter(|identifier| {
+        let value = identifier.value();
+        !suspects().any(|saved| saved.value == value)
+    });
+    (changed.count() + suspects().count()).saturating_sub(proofs.len() / (2 * PROOF_BYTES))
+}
+
+/// After a rollback, release 0.4.0 exports the added forms of a device as if they were reported.
+fn validate_report(report: &ReportRequest) -> Result<ValidReport, FieldError> {
+    if report.identifiers.len() <= MAX_REPORT_IDENTIFIERS {
+        return report.validate_under(Rules::Stored);
+    }
+    let mut identifiers =
+        normalize_identifiers(&report.identifiers, MAX_EXPORTED_IDENTIFIERS, Rules::Stored)?;
+    if identifiers.len() > MAX_REPORT_IDENTIFIERS {
+        for identifier in std::mem::take(&mut identifiers) {
+            if !identifiers.contains(&identifier) {
+                identifiers.push(identifier);
+            }
+        }
+    }
+    check_identifier_count(identifiers.len(), MAX_REPORT_IDENTIFIERS)?;
+    report.validate_with(identifiers)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forms_that_release_0_4_0_exports_do_not_count_against_the_identifier_limit() {
+        let parse_report = |device_count| {
+            let forms = (0..device_count).flat_map(|index| {
+                let udid = format!("00008030-001A2B3C4D5E{index:04}");
+                [udid.to_lowercase(), udid.replace('-', ""), udid]
+            });
+            let devices = forms.map(|value| serde_json::json!({"type": "device", "value": value}));
+            let line = serde_json::json!({"report": {
+                "report_id": "case",
+                "identifiers": Vec::from_iter(devices),
+                "category": "mule_account",
+                "confirmed_at": "2026-01-01T00:00:00Z",
+            }});
+            let result = parse_entries(
+                &[(2, line.to_string().into_bytes())],
+                &Default::default(),
+                false,
+            );
+            result
+                .ok()
+                .map(|entries| entries.reports[0].identifiers.len())
+        };
+        assert_eq!([22, 64, 65].map(parse_report), [Some(22), Some(64), None]);
+    }
+
+    #[test]
+    fn device_needs_an_evaluation_unless_its_canonical_form_has_a_proof() {
+        for (value, proof_count, expected) in [
+            ("d-1", 1, 0),
+            ("00008030-001A2B3C4D5E0001", 1, 1),
+            ("00008030-001A2B3C4D5E0001", 2, 0),
+        ] {
+            let line = serde_json::json!({"report": {
+                "report_id": "case",
+                "identifiers": [{"type": "device", "value": value}],
+                "category": "mule_account",
+                "confirmed_at": "2026-01-01T00:00:00Z",
+                "token_proof": "00".repeat(proof_count * PROOF_BYTES),
+            }});
+            let lines = [(2, line.to_string().into_bytes())];
+            let entries = parse_entries(&lines, &Default::default(), true).unwrap();
+            assert_eq!(entries.token_proofs[0].unproven_count, expected, "{line}");
+        }
+    }
+}

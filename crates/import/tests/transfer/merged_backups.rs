@@ -1,0 +1,135 @@
+//! The restore of a followed directory, whose files may be of several histories.
+
+use serde_json::{Value, json};
+
+use super::backup_contents::create_outcome;
+use super::round_trips::create_report;
+use super::*;
+
+fn create_report_line(report_id: &str, device: &str, revision: u64) -> Value {
+    let report = ReportRequest {
+        revision,
+        ..create_report(report_id, IdentifierType::Device, device)
+    };
+    json!({"report": report})
+}
+
+/// Writes one plaintext file for each history ID and its lines.
+fn write_directory(version: u32, files: &[(&str, Vec<Value>)]) -> TempDir {
+    let (directory, mut ids) = (TempDir::new().unwrap(), Vec::new());
+    for (index, (history_id, lines)) in files.iter().enumerate() {
+        let mut header = json!({
+            "format": "nilhaven-backup", "version": version, "position": index.to_string(),
+            "base_id": ids.first(), "has_tokens": lines[0].get("api_tokens").is_some(),
+        });
+        if version >= 4 {
+            (header["previous_id"], header["history_id"]) = (json!(ids.last()), json!(history_id));
+        }
+        let mut text = format!("{header}\n");
+        ids.push(blake3::hash(text.as_bytes()).to_string());
+        text.extend(lines.iter().map(|line| format!("{line}\n")));
+        text += &format!(
+            "{}\n",
+            json!({"blake3": blake3::hash(text.as_bytes()).to_string()})
+        );
+        let name = format!("{:08}.backup", index + 1);
+        fs::write(directory.path().join(name), text).unwrap();
+    }
+    directory
+}
+
+#[tokio::test]
+async fn every_history_contributes_and_no_replaced_or_retracted_content_is_ever_saved() {
+    let create_outcome_line = |number, outcome, revision| json!({"statistics": {"rows": [{"outcome": create_outcome(number, outcome, revision)}]}});
+    let create_dispute_line = |text| json!({"disputes": {"key_id": "", "ciphertext": text}});
+    let create_token_line = |name: &str, digit: &str| {
+        let token =
+            json!({"name": name, "scopes": ["read"], "revoked": true, "hash": digit.repeat(64)});
+        json!({"api_tokens": {"owner": "", "tokens": [token]}})
+    };
+    let first = ["amended-again", "amendment-lost", "retracted"];
+    let files = [
+        (
+            "0",
+            first.map(|id| create_report_line(id, "first", 1)).into(),
+        ),
+        (
+            "0",
+            vec![
+                create_token_line("earlier", "1"),
+                create_report_line("amended-again", "abandoned", 3),
+                create_report_line("amendment-lost", "kept", 2),
+                create_report_line("save-lost", "kept", 1),
+                json!({"retracted": "retracted"}),
+                create_dispute_line("0a"),
+                create_outcome_line(1, "fraud", 1),
+                create_outcome_line(2, "fraud", 3),
+            ],
+        ),
+        (
+            "1",
+            vec![
+                create_token_line("later", "2"),
+                create_report_line("amended-again", "kept", 2),
+                create_report_line("amendment-lost", "first", 1),
+                create_dispute_line("0b"),
+                create_outcome_line(2, "legitimate", 2),
+            ],
+        ),
+    ];
+    for version in [3, 4] {
+        let (directory, (client, member)) =
+            (write_directory(version, &files), start_member().await);
+        let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
+        assert_eq!(summary.unwrap().reports.conflicts, 0);
+        let member = member.lock();
+        let devices = (member.saved_versions.iter()).map(|report| &report.identifiers[0].value);
+        assert_eq!(Vec::from_iter(devices), ["kept"; 3]);
+        assert_eq!(member.reports["retracted"], None);
+        assert!(member.contents.disputes.keys().eq(["0a", "0b"]));
+        let expected = [
+            create_outcome(1, "fraud", 1),
+            create_outcome(2, "legitimate", 2),
+        ];
+        assert!(member.contents.outcomes.values().eq(&expected));
+        assert_eq!(member.token_restores[0].0, ["later", "earlier"]);
+    }
+}
+
+#[tokio::test]
+async fn the_later_history_keeps_an_id_that_both_have_used() {
+    let files = [
+        ("0", vec![create_report_line("a", "other", 1)]),
+        ("0", vec![create_report_line("b", "abandoned", 1)]),
+        ("1", vec![create_report_line("b", "kept", 1)]),
+    ];
+    let (directory, (client, member)) = (write_directory(4, &files), start_member().await);
+    let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
+    assert_eq!(summary.unwrap().first_conflicts, ["b"]);
+    assert_eq!(
+        member.lock().reports["b"].as_ref().unwrap().identifiers[0].value,
+        "kept"
+    );
+}
+
+#[tokio::test]
+async fn an_earlier_version_of_a_segment_restores_nothing() {
+    let files = ["a", "b", "c"].map(|id| ("0", vec![create_report_line(id, "d-1", 1)]));
+    let (directory, (client, member)) = (write_directory(4, &files), start_member().await);
+    let path = directory.path().join("00000002.backup");
+    let text = fs::read_to_string(&path).unwrap();
+    let header = text
+        .lines()
+        .next()
+        .unwrap()
+        .replace(r#""position":"1""#, r#""position":"0""#)
+        + "\n";
+    let checksum = json!({"blake3": blake3::hash(header.as_bytes()).to_string()});
+    fs::write(&path, format!("{header}{checksum}\n")).unwrap();
+    let result = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
+    assert!(
+        matches!(&result, Err(ImportError::OutdatedFollowedBackup(outdated)) if *outdated == path),
+        "{result:?}"
+    );
+    assert!(member.lock().reports.is_empty());
+}
