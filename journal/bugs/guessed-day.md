@@ -15,5 +15,5 @@ after an ordinary reboot. A holder keeps its tables and lists no version, so pla
 
 **Cost.** Until the time is confirmed, a member with a gap is uncovered, and flag details get 503, for the length of the gap around each midnight. The advice does not foresee the next such period.
 
-**Tests.** `day_is_unknown_while_the_possible_times_span_a_midnight`, `owner_that_cannot_tell_the_day_withdraws_unless_the_doubt_is_brief` and
+**Tests.** `member_that_cannot_tell_the_day_neither_publishes_nor_holds_nor_gives_details`, `day_is_unknown_while_the_possible_times_span_a_midnight`, `owner_that_cannot_tell_the_day_withdraws_unless_the_doubt_is_brief` and
 `holders_that_cannot_tell_the_day_give_no_cover_and_keep_their_tables`.

@@ -21,5 +21,6 @@ A node without a gap whose time the clocks confirm keeps it against a sibling wi
 **Cost.** One reply of 8 bytes to each report. If most members confirm clocks that are ahead, a member with a gap follows them. One without a gap does not.
 In a consortium of two, the rebooted member is needed for a majority, so only the uptimes help.
 
-**Tests.** `time_of_most_members_closes_a_gap_after_all_aggregators_have_restarted`, `majority_time_needs_more_than_half_of_all_sources` and
+**Tests.** `outage_with_a_reboot_needs_no_confirmation_while_the_other_members_run`,
+`time_of_most_members_closes_a_gap_after_all_aggregators_have_restarted`, `majority_time_needs_more_than_half_of_all_sources` and
 `confirmation_with_a_gap_replaces_only_a_time_that_the_clocks_contradict`.

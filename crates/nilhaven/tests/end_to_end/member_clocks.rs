@@ -302,6 +302,73 @@ fn member_that_cannot_tell_the_time_after_a_reboot_does_not_count_until_a_confir
 }
 
 #[test]
+fn outage_with_a_reboot_needs_no_confirmation_while_the_other_members_run() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let purge = save_expiring_reports(&cluster);
+    simulate_reboot(&cluster, DAY * 2);
+    // The aggregators' recorded starts precede the outage too, so their new uptimes do not cover it.
+    let path = get_clock_path(&cluster, NODE);
+    let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    for start in file["content"]["aggregator_starts"]
+        .as_object_mut()
+        .unwrap()
+        .values_mut()
+    {
+        *start = json!(start.as_i64().unwrap() - (DAY * 2).as_millis() as i64);
+    }
+    std::fs::write(&path, file.to_string()).unwrap();
+    for name in AGGREGATORS {
+        restart_with_clock_error(&cluster, name, SignedDuration::ZERO);
+    }
+    start_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
+    wait_for_score_sum(&cluster, "expires-tomorrow", 1);
+    assert_real_time_applies(&cluster, &purge);
+}
+
+#[test]
+fn member_that_cannot_tell_the_day_neither_publishes_nor_holds_nor_gives_details() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    // The report does not expire, so the member stays ready.
+    save_dated_report(&cluster, "recent", "confirmed_at", -DAY * 29);
+    let request_details = || {
+        let body = json!({"identifier": {"type": "device", "value": "recent"}});
+        cluster.send("m00-0", "POST", "/v1/flag-details", &body.to_string())
+    };
+    cluster.wait_for_holder_count("m00-0", 5);
+    simulate_reboot(&cluster, SignedDuration::ZERO);
+    for name in AGGREGATORS {
+        restart_with_clock_error(&cluster, name, DAY * 3);
+    }
+    start_with_clock_error(&cluster, NODE, DAY * 3);
+    // The node creates the query ID, by the committee's clock.
+    let query = json!({"identifiers": [{"type": "device", "value": "recent"}]});
+    wait_until("a verdict that counts the member live", || {
+        let response = cluster.query_once("m00-0", &query);
+        (response.json["responders"] == 6)
+            .then_some(())
+            .ok_or(response)
+    });
+    wait_until("the member's withdrawal", || {
+        let status = cluster.send(NODE, "GET", "/v1/status", "").json;
+        (status["coverage"]["reason"] == "withdrawn")
+            .then_some(())
+            .ok_or(status)
+    });
+    assert_eq!(request_details().json["code"], "details_incomplete");
+    cluster.wait_for_holder_count("m00-0", 4);
+
+    confirm_time(&cluster);
+    cluster.wait_for_coverage(NODE);
+    cluster.wait_for_holder_count("m00-0", 5);
+    wait_until("the details", || {
+        let details = request_details().json;
+        (details["flagged_by"] == 1 && details["recent"] == 0)
+            .then_some(())
+            .ok_or(details)
+    });
+}
+
+#[test]
 fn unreadable_clock_file_is_kept_until_a_confirmation() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     save_expiring_reports(&cluster);
