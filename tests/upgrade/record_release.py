@@ -1,4 +1,4 @@
-"""Usage: record_release.py EXECUTABLE
+"""Usage: record_release.py EXECUTABLE [BASE_PORT]
 
 Has a release found a consortium and use it, and stores its directories and what it answered in
 fixtures/VERSION.tar.xz. Run it once for each release. The keys in a fixture protect nothing.
@@ -24,6 +24,7 @@ from support.consortium import VISIBILITY_DELAY_S, list_devices, wait_until
 
 # The signed manifest fixes the ports. These lie below the range from which other tests choose.
 FIRST_PORT = 15_360
+BACKUP_NAME = "last-member.backup"
 COMMON_DEVICE = "reported-by-all"
 # Their normalization differs between releases.
 SPELLINGS = [
@@ -91,7 +92,31 @@ def write_api_tokens(node):
     return statuses
 
 
-def record_state(cluster):
+def write_suspension(cluster, executable):
+    """Suspends one of a report's two identifiers at the last member, and writes its backup.
+
+    Returns the dispute's ID and the report as it was saved, or None if the release has no disputes.
+    """
+    node = cluster.list_member_nodes(MEMBER_COUNT - 1)[0]
+    if node.send_request("GET", "/v1/incoming-disputes").status_code == 404:
+        return None
+    report = create_report("suspended", list_devices(["disputed", "undisputed"]))
+    node.send_request("POST", "/v1/reports", report).raise_for_status()
+    saved = node.send_request("GET", "/v1/reports/suspended").json()
+    time.sleep(VISIBILITY_DELAY_S)
+    body = {"dispute_id": "complaint", "identifier": report["identifiers"][0]}
+    cluster.nodes["m00-0"].send_request("POST", "/v1/disputes", body).raise_for_status()
+    [dispute] = wait_until(
+        lambda: node.send_request("GET", "/v1/incoming-disputes").json()["disputes"],
+        "the dispute is listed",
+    )
+    path = f"/v1/incoming-disputes/{dispute['id']}/decision"
+    node.send_request("PUT", path, {"decision": "suspend"}).raise_for_status()
+    node.run_command(executable, "backup", cluster.directory / BACKUP_NAME)
+    return {"dispute_id": dispute["id"], "report": saved}
+
+
+def record_state(cluster, executable):
     gateways = [cluster.list_member_nodes(index)[0] for index in range(MEMBER_COUNT)]
     with ThreadPoolExecutor() as executor:
         members = list(executor.map(write_reports, gateways, range(MEMBER_COUNT)))
@@ -106,9 +131,11 @@ def record_state(cluster):
         assert flag_counts == [MEMBER_COUNT, 1, 1, 1, 1, 0], answer
         member["query"] = {"query_id": answer["query_id"], "identifiers": identifiers}
         member["export"] = node.export_reports()
+    suspension = write_suspension(cluster, executable)
     status = gateways[0].send_request("GET", "/v1/status").json()
     return {
         "members": members,
+        "suspension": suspension,
         "other_forms": other_forms,
         "token_statuses": token_statuses,
         "manifest_hash": status.get("manifest_hash"),
@@ -127,6 +154,12 @@ def found_consortium(executable, directory, base_port):
             launcher.terminate()
 
 
+def select_entry(entry):
+    """Omits logs, and all but one node's standby tables, which are large and are fetched again."""
+    is_table = "/data/standby/" in entry.name and not entry.name.startswith("nodes/m00-0/")
+    return None if is_table or entry.name.endswith("/node.log") else entry
+
+
 def write_fixture(directory, version):
     # With another boot ID, the fixture behaves alike on the recording machine and on any other.
     boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
@@ -134,17 +167,14 @@ def write_fixture(directory, version):
         assert boot_id in path.read_text()
         path.write_text(path.read_text().replace(boot_id, str(uuid.UUID(int=0))))
     with tarfile.open(Path(__file__).parent / f"fixtures/{version}.tar.xz", "w:xz") as archive:
-        for name in ("recording.json", "consortium", "nodes"):
-            archive.add(
-                directory / name,
-                name,
-                filter=lambda entry: None if entry.name.endswith("/node.log") else entry,
-            )
+        for name in ("recording.json", "consortium", "nodes", BACKUP_NAME):
+            if (directory / name).exists():
+                archive.add(directory / name, name, filter=select_entry)
 
 
-def main(executable):
+def main(executable, base_port=None):
     version = subprocess.check_output([executable, "--version"], text=True).split()[1]
-    base_port = FIRST_PORT + PORT_COUNT * int(version.split(".")[1])
+    base_port = int(base_port or FIRST_PORT + PORT_COUNT * int(version.split(".")[1]))
     with (
         tempfile.TemporaryDirectory() as directory_name,
         tempfile.TemporaryDirectory(dir="/dev/shm") as runtime_directory,
@@ -153,7 +183,7 @@ def main(executable):
         found_consortium(executable, directory, base_port)
         with contextlib.closing(StoredCluster(directory)) as cluster:
             cluster.start(executable, Path(runtime_directory))
-            recording = record_state(cluster)
+            recording = record_state(cluster, executable)
             cluster.stop()
         recording |= {"base_port": base_port, "stopped_unix_s": time.time()}
         (directory / "recording.json").write_text(json.dumps(recording))

@@ -50,6 +50,10 @@ class Node:
 
         return wait_until(try_request, f"{method} {path} at {self.name}", interval_s=0.05)[0]
 
+    def run_command(self, executable, *arguments, **environment):
+        command = [executable, *arguments, "--url", self.url, "--token", self.token]
+        subprocess.run(command, check=True, env=os.environ | environment)
+
     def query_until(self, query, condition):
         """Repeats `query`, and returns the text of the first answer that meets `condition`."""
 
@@ -80,16 +84,20 @@ class Node:
 
 class StoredCluster:
     def __init__(self, directory):
+        self.directory = directory
         self.nodes = {path.name: Node(path) for path in sorted((directory / "nodes").iterdir())}
 
     def list_member_nodes(self, index):
         return [node for name, node in self.nodes.items() if name.startswith(f"m{index:02}")]
 
-    def start(self, executable, runtime_directory, **environment):
-        """Returns once every node is ready."""
+    def start_processes(self, executable, runtime_directory, **environment):
         for name, node in self.nodes.items():
             (runtime_directory / name).mkdir(mode=0o700, exist_ok=True)
             node.start(executable, environment | {"NILHAVEN_RUNTIME_DIR": runtime_directory / name})
+
+    def start(self, executable, runtime_directory, **environment):
+        """Returns once every node is ready."""
+        self.start_processes(executable, runtime_directory, **environment)
         for node in self.nodes.values():
             assert node.send_request("GET", "/readyz").status_code == 200
 

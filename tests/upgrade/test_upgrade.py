@@ -7,6 +7,7 @@ the recording, so that its query IDs are within the retention period.
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import tarfile
 import tempfile
@@ -15,7 +16,7 @@ from pathlib import Path
 
 import pytest
 from port_ranges import lock_ports
-from record_release import OTHER_FORMS, create_report
+from record_release import BACKUP_NAME, OTHER_FORMS, create_report
 from stored_cluster import MEMBER_COUNT, PORT_COUNT, StoredCluster
 from support.consortium import list_devices, wait_until
 
@@ -58,7 +59,8 @@ def check_exports(cluster, recording):
         for node in cluster.list_member_nodes(index):
             export = node.export_reports()
             assert export["retracted_ids"] == [item["report_id"] for item in member["retracted"]]
-            for report, expected in zip(export["reports"], expected_reports, strict=True):
+            reports = [report for report in export["reports"] if report["report_id"] != "suspended"]
+            for report, expected in zip(reports, expected_reports, strict=True):
                 # A later release may add fields.
                 assert {key: report[key] for key in expected} == expected, node.name
 
@@ -137,6 +139,24 @@ def check_new_reports(cluster):
     wait_for_flags(cluster.nodes["m01-0"], identifiers, MEMBER_COUNT)
 
 
+def check_suspension(cluster, suspension):
+    """The report must have its own content again, and count for its undisputed identifier."""
+    expected, nodes = suspension["report"], cluster.list_member_nodes(MEMBER_COUNT - 1)
+    disputed, undisputed = expected["identifiers"]
+    wait_for_flags(cluster.nodes["m01-0"], [undisputed], 1)
+    assert cluster.nodes["m01-0"].get_sums([disputed])[0]["flagged_by"] == 0
+    for node in nodes:
+        report = node.send_request("GET", "/v1/reports/suspended").json()
+        assert report == expected | {"revision": 3, "suspended_identifiers": [disputed]}
+
+
+def check_uphold(cluster, suspension):
+    path = f"/v1/incoming-disputes/{suspension['dispute_id']}/decision"
+    node = cluster.list_member_nodes(MEMBER_COUNT - 1)[1]
+    node.send_request("PUT", path, {"decision": "uphold"}).raise_for_status()
+    wait_for_flags(cluster.nodes["m01-0"], suspension["report"]["identifiers"], 1)
+
+
 def check_cover(cluster, recording):
     owner_nodes = cluster.list_member_nodes(MEMBER_COUNT - 1)
     get_status = owner_nodes[0].send_request
@@ -150,34 +170,65 @@ def check_cover(cluster, recording):
     check_sums(cluster, recording, "m02-0")
 
 
-@pytest.mark.parametrize("release", RELEASES)
-def test_stored_data_opens_whole(release, tmp_path, clock_library):
+@contextlib.contextmanager
+def open_fixture(release, directory, clock_library):
+    """Yields the cluster, the recording, the nodes' runtime directory and their environment."""
     with tarfile.open(DIRECTORY / f"fixtures/{release}.tar.xz") as archive:
-        archive.extractall(tmp_path)
-    recording = json.loads((tmp_path / "recording.json").read_text())
+        archive.extractall(directory)
+    recording = json.loads((directory / "recording.json").read_text())
     offset_s = round(recording["stopped_unix_s"] + DOWNTIME_S - time.time())
     environment = {"LD_PRELOAD": clock_library, "WALL_CLOCK_OFFSET_S": str(offset_s)}
-    executable = os.environ["NILHAVEN_BINARY"]
     with (
         wait_for_ports(recording["base_port"]),
         tempfile.TemporaryDirectory(dir="/dev/shm") as runtime_directory,
-        contextlib.closing(StoredCluster(tmp_path)) as cluster,
+        contextlib.closing(StoredCluster(directory)) as cluster,
     ):
-        cluster.start(executable, Path(runtime_directory), **environment)
+        yield cluster, recording, Path(runtime_directory), environment
+
+
+def test_backup_of_release_0_6_0_restores_its_suspension(tmp_path, clock_library):
+    executable = os.environ["NILHAVEN_BINARY"]
+    with open_fixture("0.6.0", tmp_path, clock_library) as fixture:
+        cluster, recording, runtime_directory, environment = fixture
+        nodes = cluster.list_member_nodes(MEMBER_COUNT - 1)
+        for node in nodes:
+            shutil.rmtree(node.directory / "data")
+        cluster.start_processes(executable, runtime_directory, **environment)
+
+        def is_behind(node):
+            return node.send_request("GET", "/v1/status").json()["store"].get("history") == "behind"
+
+        wait_until(lambda: all(map(is_behind, nodes)), "the empty store is behind")
+        nodes[0].run_command(executable, "restore", tmp_path / BACKUP_NAME, **environment)
+        check_suspension(cluster, recording["suspension"])
+        check_uphold(cluster, recording["suspension"])
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_stored_data_opens_whole(release, tmp_path, clock_library):
+    executable = os.environ["NILHAVEN_BINARY"]
+    with open_fixture(release, tmp_path, clock_library) as fixture:
+        cluster, recording, runtime_directory, environment = fixture
+        cluster.start(executable, runtime_directory, **environment)
         check_sums(cluster, recording, "m01-1")
         check_stored_answers(cluster, recording)
         check_exports(cluster, recording)
         check_access(cluster, recording)
         check_retried_saves(cluster, recording)
+        if suspension := recording.get("suspension"):
+            check_suspension(cluster, suspension)
         check_cover(cluster, recording)
 
         # The migrated directories must open too.
         cluster.close()
-        cluster.start(executable, Path(runtime_directory), **environment)
+        cluster.start(executable, runtime_directory, **environment)
         check_sums(cluster, recording, "m03-2")
         check_exports(cluster, recording)
         check_access(cluster, recording)
         check_retractions(cluster, recording)
         check_device_forms(cluster, recording)
         check_new_reports(cluster)
+        if suspension:
+            check_suspension(cluster, suspension)
+            check_uphold(cluster, suspension)
         check_stored_answers(cluster, recording)
