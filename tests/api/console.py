@@ -40,6 +40,15 @@ def submit_until(form, expected_text):
     wait_until(submit_form)
 
 
+def refresh_until(section, expected_text):
+    def has_text():
+        with section.page.expect_response(re.compile("limit=")):
+            section.get_by_role("button", name="Refresh").click()
+        return re.search(expected_text, section.inner_text(), re.DOTALL)
+
+    wait_until(has_text)
+
+
 def save_report(node, report_id, email, **fields):
     report = {
         "report_id": report_id,

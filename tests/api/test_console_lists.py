@@ -4,21 +4,20 @@ import re
 from datetime import UTC, datetime
 
 from cluster import pause_nodes, wait_until
-from console import MARKUP, fill_identifier, fill_report_id, save_report, sign_in, submit_until
+from console import (
+    MARKUP,
+    fill_identifier,
+    fill_report_id,
+    refresh_until,
+    save_report,
+    sign_in,
+    submit_until,
+)
 from playwright.sync_api import expect
 
 
 def get_report(node, report_id):
     return node.send_request("GET", f"/v1/reports/{report_id}").json()
-
-
-def refresh_until(section, expected_text):
-    def has_text():
-        with section.page.expect_response(re.compile("limit=")):
-            section.get_by_role("button", name="Refresh").click()
-        return re.search(expected_text, section.inner_text(), re.DOTALL)
-
-    wait_until(has_text)
 
 
 def test_report_needs_a_choice_of_category(cluster, page):
@@ -150,11 +149,12 @@ def test_dispute_is_opened_suspended_upheld_and_retracted(cluster, page):
     queue.get_by_text("1 report").click()
     expect(queue.locator(".report")).to_contain_text("case-3live")
     queue.get_by_role("button", name="Suspend").dblclick()
-    expect(queue.locator(".report")).to_contain_text("case-3expired")
-    expect(page.locator("#recent-reports .report")).to_contain_text("expired")
+    expect(queue.locator(".report")).to_contain_text("case-3suspended")
+    expect(page.locator("#recent-reports .report")).to_contain_text("suspended")
     expect(queue.get_by_role("button", name="Suspend")).to_be_disabled()
     expect(queue.locator(".entry").first).to_have_attribute("aria-busy", "false")
     queue.get_by_role("button", name="Uphold").click()
+    page.get_by_role("dialog").get_by_role("button", name="Uphold reports").click()
     expect(queue.locator(".report")).to_contain_text("case-3live")
     refresh_until(queue, "No dispute waits")
 

@@ -120,6 +120,7 @@ def test_a_dispute_is_opened_decided_and_counted(driver, members):
     driver.run_operation("save_report", **create_report(f"{report_id}-2", identifier))
     [listed] = driver.run_operation("list_incoming_disputes", pending=True)
     assert (listed["report_count"], listed["later_report_ids"]) == (1, [f"{report_id}-2"])
+    assert listed["suspended_count"] == 1
     decided = driver.run_operation("decide_dispute", id=incoming["id"], decision="retract")
     assert (decided["decision"], decided.get("identifier")) == ("retract", None)
     driver.expect_error("decision_conflict", "decide_dispute", id=incoming["id"], decision="uphold")

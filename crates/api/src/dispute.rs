@@ -72,7 +72,7 @@ pub enum DisputeState {
     Open,
     /// The count is known.
     Closed,
-    /// A member has left the consortium, so there will be no count. The flaggers still get the dispute.
+    /// A member has left, or one has joined before all had the dispute, so there will be no count. The flaggers still get the dispute.
     Cancelled,
     /// Some member did not vote in time, so there will be no count.
     Expired,
@@ -156,6 +156,8 @@ pub struct IncomingDispute {
     pub report_ids: Vec<String>,
     /// The number of those reports, without that limit.
     pub report_count: u64,
+    /// The number of reports in which this or another dispute suspends the identifier.
+    pub suspended_count: u64,
     /// The reports that have named the identifier only after `suspend` or `retract`, which does not
     /// apply to them. It has the same limit.
     pub later_report_ids: Vec<String>,

@@ -103,6 +103,11 @@ impl Board {
         }
         if let Some(cursor) = request.cursor {
             (reply.notices, reply.next_cursor) = self.read_notices(cursor);
+            // A staged member has the sealing key, but no part in the dispute.
+            reply.notices.retain(|notice| {
+                (versions.get_version(notice.manifest_version))
+                    .is_some_and(|(manifest, _)| manifest.list_counted_ids().any(|id| id == sender))
+            });
             reply.inquiries = self.inquiries.list_unanswered(sender);
             reply.missing_votes = self.list_missing_votes(sender, request.request_id);
         }

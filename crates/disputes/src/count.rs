@@ -34,6 +34,17 @@ pub struct Vote {
     masked: [FieldElement; 2],
 }
 
+impl Vote {
+    /// Creates the vote of a member that may not take part in a count. It makes the sum uniformly
+    /// random, so the disputer learns only that there is no count.
+    pub fn create_abstention(rng: &mut impl rand::CryptoRng) -> Self {
+        Self {
+            nonce: Nonce::generate(rng),
+            masked: [(); 2].map(|()| FieldElement::from_u64(rng.next_u64())),
+        }
+    }
+}
+
 /// One relay's Shamir share of the sum of all ballots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share([FieldElement; 2]);

@@ -255,3 +255,39 @@ fn dispute_frames_match_the_version_4_fixture() {
         OfferResult::Listed
     );
 }
+
+#[test]
+fn staged_member_gets_no_notice() {
+    let mut fixture = Fixture::new();
+    fixture.consortium.manifest.members[5].is_staged = true;
+    let offer = fixture.create_offer(NOW_S, 60);
+    fixture.send_offer(0, DISPUTER, offer);
+    let [counted, staged] = [4, 5].map(|member| fixture.poll_relay(0, member, Cursor::default()));
+    assert_eq!(
+        (counted.notices, staged.notices),
+        (vec![offer.notice], vec![])
+    );
+    assert_eq!(counted.next_cursor, staged.next_cursor);
+}
+
+#[test]
+fn abstention_ends_the_collection_without_a_count() {
+    let mut fixture = Fixture::new();
+    let offer = fixture.create_offer(NOW_S, 60);
+    let abstention = Vote::create_abstention(&mut fixture.rng);
+    let shares = Vec::from_iter((0..5).map(|relay| {
+        fixture.send_offer(relay, DISPUTER, offer);
+        for member in 0..MEMBER_COUNT {
+            let vote = match member {
+                3 => abstention,
+                _ => fixture.create_vote(member, &offer.notice),
+            };
+            fixture.send_vote(relay, member, offer.notice.compute_id(), vote);
+        }
+        match fixture.send_offer(relay, DISPUTER, offer) {
+            OfferResult::Counted(share) => (relay as u8, share),
+            other => panic!("expected a share, found {other:?}"),
+        }
+    }));
+    assert_eq!(fixture.open_count(offer, &shares), None);
+}

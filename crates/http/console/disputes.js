@@ -5,26 +5,55 @@ import { createBadge, createButton, createElement, formatCount, formatTime } fro
 import { initializeForm, parseId } from "./forms.js";
 import { createIdentifierText, initializeIdentifiers, readIdentifiers } from "./identifiers.js";
 import { addParameters, createPagedList, initializeListSection, runAction } from "./lists.js";
-import { announceReportChange, confirmRetraction, createOutcome, watchReportChanges } from "./report_view.js";
+import { announceReportChange, confirmQuestion, confirmRetraction, createOutcome, createReportDetails, getReportPath, watchReportChanges } from "./report_view.js";
 import { searchById } from "./reports.js";
 
 const PAGE_SIZE = 10;
 /** Only a later decision can replace one. */
 const DECISIONS = [
-  { decision: "suspend", label: "Suspend", tone: "blue", state: "suspended", effect: "The reports stop counting until you uphold or retract them." },
-  { decision: "uphold", label: "Uphold", tone: "neutral", state: "upheld", effect: "The reports count, also if they were suspended." },
+  { decision: "suspend", label: "Suspend", tone: "blue", state: "suspended", effect: "The reports stop counting for this identifier until you uphold or retract them." },
+  { decision: "uphold", label: "Uphold…", tone: "neutral", state: "upheld", effect: "This dispute's suspension ends." },
   { decision: "retract", label: "Retract…", tone: "neutral", state: "retracted", effect: "The reports are erased." },
 ];
 const queue = document.getElementById("incoming-disputes");
 const allCheckbox = queue.querySelector("[name=all]");
 const form = document.getElementById("dispute-form");
 
-async function createReportList({ report_ids: reportIds }) {
+/** The IDs of the disputes that this page has opened, newest first. The API lists by ID, so they could be on any page. */
+const openedIds = [];
+
+/** `createEntries(reportId)` returns the elements of one report. */
+async function createReportList(reportIds, createEntries) {
   const fetchPage = async (start = 0) => {
-    const results = await Promise.all(reportIds.slice(start, start + PAGE_SIZE).map(searchById));
+    const results = await Promise.all(reportIds.slice(start, start + PAGE_SIZE).map((reportId) => createEntries(reportId)));
     return { entries: results.flat(), nextAfter: start + PAGE_SIZE < reportIds.length && start + PAGE_SIZE };
   };
   return createPagedList(await fetchPage(), fetchPage);
+}
+
+/** Reads the present state of a dispute. A page starts after the given ID. */
+async function fetchIncomingDispute(id) {
+  const after = (BigInt(`0x${id}`) - 1n).toString(16).padStart(id.length, "0");
+  const [dispute] = (await callApi("GET", addParameters("/v1/incoming-disputes", { after, limit: 1 }))).disputes;
+  if (dispute?.id !== id) throw new Error("the dispute is no longer listed");
+  return dispute;
+}
+
+/** Shows every identifier of the reports that a retraction would erase now, and returns whether the user confirms it. */
+async function confirmDisputeRetraction(dispute) {
+  const reportIds = [...dispute.report_ids, ...dispute.later_report_ids];
+  const createEntries = async (reportId) => {
+    const report = await callApi("GET", getReportPath(reportId));
+    return [createElement("article", "entry", createElement("code", "", reportId), createReportDetails(report))];
+  };
+  const text = reportIds.length ? "These reports are erased, with all of their identifiers:" : "No report has the disputed identifier any more.";
+  const details = createElement("div", "", createElement("p", "", text), await createReportList(reportIds, createEntries));
+  return confirmRetraction(reportIds, details, dispute.report_count + dispute.later_report_ids.length);
+}
+
+function confirmUphold(dispute) {
+  const warning = createElement("p", "", "This cannot be undone: the dispute can no longer suspend the reports.");
+  return confirmQuestion("Uphold the reports?", "Uphold reports", createSubject(dispute), warning);
 }
 
 function createSubject(dispute) {
@@ -35,13 +64,20 @@ function createSubject(dispute) {
 function createIncomingCard(dispute) {
   const [summary, error] = [createElement("div"), createElement("p", "error")];
   const reportList = createElement("div");
-  const reports = createElement("details", "", createElement("summary", "", formatCount(dispute.report_ids.length, "report")), reportList);
-  const loadReports = async () => reports.open && reportList.replaceChildren(await createReportList(dispute));
+  const reportCount = createElement("summary");
+  const reports = createElement("details", "", reportCount, reportList);
+  const listReportIds = () => [...dispute.report_ids, ...dispute.later_report_ids];
+  const loadReports = async () => reports.open && reportList.replaceChildren(await createReportList(listReportIds(), searchById));
   reports.addEventListener("toggle", () => runAction(reports, error, loadReports));
   const sendDecision = async (decision) => {
-    if (decision === "retract" && !(await confirmRetraction(dispute.report_ids, createSubject(dispute)))) return;
+    if (decision === "uphold" && !(await confirmUphold(dispute))) return;
+    if (decision === "retract") {
+      dispute = await fetchIncomingDispute(dispute.id);
+      renderState();
+      if (dispute.decision === "retract" || !(await confirmDisputeRetraction(dispute))) return;
+    }
     const request = callApi("PUT", `/v1/incoming-disputes/${dispute.id}/decision`, { body: { decision } });
-    dispute = await request.finally(() => announceReportChange(card, dispute.report_ids));
+    dispute = await request.finally(() => announceReportChange(card, listReportIds()));
     renderState();
     await loadReports();
   };
@@ -54,10 +90,14 @@ function createIncomingCard(dispute) {
     const isOverdue = Date.parse(dispute.review_ends_at) < Date.now();
     const undecided = isOverdue ? { tone: "danger", state: "overdue" } : { tone: "warning", state: "undecided" };
     const current = DECISIONS[index] ?? undecided;
-    state.replaceChildren(createBadge(current.tone, current.state));
+    const isSuspendedByOther = dispute.suspended_count > 0 && dispute.decision !== "suspend";
+    state.replaceChildren(isSuspendedByOther ? createBadge("warning", `${current.state}, but suspended by another dispute`) : createBadge(current.tone, current.state));
+    reportCount.textContent = formatCount(dispute.report_count + dispute.later_report_ids.length, "report");
     buttons.forEach((button, buttonIndex) => (button.disabled = buttonIndex <= index));
     const times = `received ${formatTime(dispute.received_at)} · review by ${formatTime(dispute.review_ends_at)}`;
     summary.replaceChildren(createSubject(dispute), createElement("p", "note", times));
+    const laterIds = dispute.later_report_ids.join(", ");
+    if (laterIds) summary.append(createElement("p", "error", `The decision does not apply to the later reports ${laterIds}.`));
   };
   const card = createElement("article", "entry", createElement("div", "actions", ...buttons, state), summary, reports, error);
   renderState();
@@ -68,7 +108,7 @@ function describeOwnDispute({ state, count, review_ends_at: reviewEnd }) {
   if (count) return `Flagged by ${formatCount(count.flagged_by, "member")}, of which ${count.reviewed_by} reviewed it in time. Query it for the current verdict.`;
   return {
     open: `Its count comes after ${formatTime(reviewEnd)}.`,
-    cancelled: "A member has left the consortium, so there is no count.",
+    cancelled: "The members have changed, so there is no count.",
     expired: "A member did not vote, so there is no count.",
   }[state];
 }
@@ -79,24 +119,28 @@ function createOwnCard(dispute) {
   return createElement("article", "entry", heading, createElement("p", "note", describeOwnDispute(dispute)));
 }
 
-async function fetchPage(path, parameters, createCard) {
-  const page = await callApi("GET", addParameters(path, { ...parameters, limit: PAGE_SIZE }));
-  return { entries: page.disputes.map(createCard), nextAfter: page.next_after };
+async function fetchIncomingPage(after) {
+  const page = await callApi("GET", addParameters("/v1/incoming-disputes", { after, pending: !allCheckbox.checked, limit: PAGE_SIZE }));
+  return { entries: page.disputes.map(createIncomingCard), nextAfter: page.next_after };
+}
+
+async function fetchOwnPage(after) {
+  const page = await callApi("GET", addParameters("/v1/disputes", { after, limit: PAGE_SIZE }));
+  const opened = await Promise.all((after ? [] : openedIds).map((id) => callApi("GET", `/v1/disputes/${encodeURIComponent(id)}`)));
+  const others = page.disputes.filter((dispute) => !openedIds.includes(dispute.dispute_id));
+  return { entries: [...opened, ...others].map(createOwnCard), nextAfter: page.next_after };
 }
 
 export function initializeDisputes(schemas) {
-  const loadQueue = initializeListSection("incoming-disputes", "No dispute waits for your decision.", (after) =>
-    fetchPage("/v1/incoming-disputes", { after, pending: !allCheckbox.checked }, createIncomingCard),
-  );
+  const loadQueue = initializeListSection("incoming-disputes", "No dispute waits for your decision.", fetchIncomingPage);
   allCheckbox.addEventListener("change", loadQueue);
   watchReportChanges(queue, () => queue.querySelectorAll("details").forEach((reports) => (reports.open = false)));
-  const loadOwn = initializeListSection("own-disputes", "You have opened no dispute.", (after) =>
-    fetchPage("/v1/disputes", { after }, createOwnCard),
-  );
+  const loadOwn = initializeListSection("own-disputes", "You have opened no dispute.", fetchOwnPage);
   initializeIdentifiers(form, schemas.Identifier.properties.type.enum);
   initializeForm(form, "Opening…", async () => {
     const body = { dispute_id: parseId(form.elements.dispute_id), identifier: readIdentifiers(form)[0] };
-    await callApi("POST", "/v1/disputes", { body }).finally(loadOwn);
+    const addOpenedId = () => openedIds.includes(body.dispute_id) || openedIds.unshift(body.dispute_id);
+    await callApi("POST", "/v1/disputes", { body }).then(addOpenedId).finally(loadOwn);
     form.reset();
     return [createOutcome("success", "Opened", body.dispute_id, "reaches every member that flags the identifier.")];
   });

@@ -12,7 +12,7 @@ import { updatePolicy } from "./policy.js";
 import { endRenewals, fetchClient, resumeSignIn, startSignIn } from "./oidc.js";
 import { initializeQueryForm } from "./query.js";
 import { initializeReportForm } from "./report_form.js";
-import { initializeRetractionDialog } from "./report_view.js";
+import { initializeDialogs } from "./report_view.js";
 import { initializeReportLists } from "./reports.js";
 import { initializeStatistics } from "./statistics.js";
 
@@ -139,7 +139,7 @@ async function initializeForms(manifestVersion) {
   initializeQueryForm(components.schemas);
   initializeReportForm(components.schemas);
   initializeReportLists(components.schemas);
-  initializeRetractionDialog();
+  initializeDialogs();
   initializeDetails(components.schemas);
   initializeDisputes(components.schemas);
   initializeFlaggedQueries();

@@ -53,6 +53,7 @@ async function submitQuery(form) {
     createElement("p", "outcome", badge, describeMemberCounts(answer)),
     createTable(["Normalized identifier", "Verdict", "Flagged by", "Score sum"], rows),
     ...[...explanations].map((text) => createElement("p", "note", text)),
+    ...(answer.may_include_expired ? [createElement("p", "note", "A member was checked by standby, so a report that has expired since it stopped may still count.")] : []),
     ...errors,
     footer,
   ];

@@ -2,10 +2,10 @@
 
 import { formatMajorUnits, parseAmount } from "./amount.js";
 import { FieldError, callApi } from "./api.js";
-import { createOptions } from "./dom.js";
+import { createElement, createOptions } from "./dom.js";
 import { clearResult, initializeForm, parseId } from "./forms.js";
 import { checkIdentifiers, initializeIdentifiers, readIdentifiers } from "./identifiers.js";
-import { announceReportChange, createOutcome, createReportDetails, getReportPath, watchReportChanges } from "./report_view.js";
+import { announceReportChange, confirmQuestion, createOutcome, createReportDetails, getReportPath, watchReportChanges } from "./report_view.js";
 
 const form = document.getElementById("report-form");
 const fields = form.elements;
@@ -13,6 +13,8 @@ const NEW_REPORT_TITLE = form.querySelector("h2").textContent;
 /** The saved report that the form edits, with the texts that it has put in the fields. */
 let editing;
 let setIdentifiers;
+/** Whether the user has typed into the form since it was reset or filled. */
+let hasDraft = false;
 
 /** Formats `time` for a `datetime-local` input, which drops the seconds. */
 function formatLocalTime(time) {
@@ -22,7 +24,7 @@ function formatLocalTime(time) {
 }
 
 function setMode(newEditing) {
-  editing = newEditing;
+  [editing, hasDraft] = [newEditing, false];
   form.querySelector("h2").textContent = editing ? "Edit a report" : NEW_REPORT_TITLE;
   form.querySelector(".primary").textContent = editing ? "Save changes" : "Save report";
   fields.cancel.hidden = !editing;
@@ -31,6 +33,8 @@ function setMode(newEditing) {
 
 /** Fills the form with the current revision of a report. */
 export async function editReport(reportId) {
+  const warning = createElement("p", "", "The report form has input that is not saved.");
+  if (hasDraft && !(await confirmQuestion("Discard your draft?", "Discard draft", warning))) return;
   const report = await callApi("GET", getReportPath(reportId));
   // The API allows amounts that a JavaScript number would round.
   if (!Number.isSafeInteger(report.amount_minor ?? 0)) throw new Error("its loss is too large for the console; use `nilhaven report amend`");
@@ -116,12 +120,24 @@ async function submitReport() {
   if (outcome === "retracted") {
     throw new FieldError("report_id", "this ID was retracted, so the report is not saved; use a new ID");
   }
-  const heading = editing
-    ? createOutcome("success", "Amended", reportId, "has changed in verdicts within 5 seconds.")
-    : createOutcome("success", outcome === "created" ? "Saved" : "Already saved", reportId, "counts in verdicts within 5 seconds.");
-  form.reset();
   const shown = identifiers.map((typed, index) => ({ ...typed, ...normalized[index] }));
-  return [heading, createReportDetails({ ...report, confirmed_at, revision, identifiers: shown })];
+  const sent = { ...report, confirmed_at, revision, identifiers: shown };
+  // A repeated save may find an amended report, and only the node knows of suspensions and the maximum age.
+  const saved = await callApi("GET", getReportPath(reportId)).catch(() => null);
+  const label = editing ? "Amended" : outcome === "created" ? "Saved" : "Already saved";
+  const heading = createOutcome("success", label, reportId, describeEffect(saved ?? sent, outcome));
+  form.reset();
+  return [heading, createReportDetails(saved ?? sent)];
+}
+
+/** `report` has no `state` if it could not be read after the write with `outcome`. */
+function describeEffect({ state, identifiers, expires_at: expiresAt, suspended_identifiers: suspended }, outcome) {
+  if (!state && outcome !== "created") return "is stored; its present state could not be read.";
+  if (identifiers.every(({ role }) => role === "victim")) return "flags nothing, because it names only victims.";
+  if (state ? state === "expired" : Date.parse(expiresAt) <= Date.now()) return "flags nothing, because it has expired.";
+  if (state === "suspended") return "flags nothing while a dispute suspends it.";
+  const effect = outcome === "amended" ? "has changed in verdicts within 5 seconds" : "counts in verdicts within 5 seconds";
+  return suspended ? `${effect}, except for its suspended identifiers.` : `${effect}.`;
 }
 
 export function initializeReportForm(schemas) {
@@ -129,6 +145,7 @@ export function initializeReportForm(schemas) {
   fields.category.append(...createOptions(category.enum));
   setIdentifiers = initializeIdentifiers(form, schemas.Identifier.properties.type.enum, identifiers.maxItems, { hasRoles: true });
   initializeForm(form, "Saving…", submitReport);
+  form.addEventListener("input", () => (hasDraft = true));
   form.addEventListener("reset", () => setMode());
   fields.cancel.addEventListener("click", () => {
     form.reset();

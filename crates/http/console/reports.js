@@ -1,13 +1,13 @@
 // The views that list, find and retract the member's own reports.
 
 import { callApi } from "./api.js";
-import { createBadge, createButton, createElement, formatCount } from "./dom.js";
+import { createButton, createElement, formatCount } from "./dom.js";
 import { clearResult, initializeForm, parseId } from "./forms.js";
 import { initializeIdentifiers, readIdentifiers } from "./identifiers.js";
 import { addParameters, createPagedList, initializeListSection, runAction } from "./lists.js";
 import { editReport } from "./report_form.js";
 import { announceReportChange, confirmRetraction, createOutcome, createReportDetails } from "./report_view.js";
-import { getReportPath, watchReportChanges } from "./report_view.js";
+import { createStateBadge, getReportPath, watchReportChanges } from "./report_view.js";
 
 const SEARCH_PAGE_SIZE = 20;
 const RECENT_PAGE_SIZE = 10;
@@ -26,7 +26,7 @@ function createReportCard(report) {
     "div",
     "actions",
     createElement("code", "", report.report_id),
-    createBadge(report.state === "live" ? "blue" : "neutral", report.state),
+    createStateBadge(report),
     createButton("Edit", () => runAction(card, error, () => editReport(report.report_id))),
     createButton("Retract…", () => runAction(card, error, retractReport)),
   );

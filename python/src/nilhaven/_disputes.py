@@ -48,7 +48,8 @@ class IncomingDispute:
     """A dispute about the member's `report_ids`. `identifier` is None once no report has it.
 
     `report_ids` are the first 1,000 of `report_count`. The decision `suspend` or `retract` does not
-    apply to `later_report_ids`, which have named the identifier only after it.
+    apply to `later_report_ids`, which have named the identifier only after it. This or another
+    dispute suspends the identifier in `suspended_count` reports.
     """
 
     id: str
@@ -58,6 +59,7 @@ class IncomingDispute:
     review_ends_at: datetime
     decision: Decision | None
     report_count: int = 0
+    suspended_count: int = 0
     later_report_ids: tuple[str, ...] = ()
 
 
@@ -92,5 +94,6 @@ def decode_incoming_dispute(body: JsonObject) -> IncomingDispute:
         review_ends_at=decode_time(body["review_ends_at"]),
         decision=body["decision"],
         report_count=body["report_count"],
+        suspended_count=body["suspended_count"],
         later_report_ids=tuple(body["later_report_ids"]),
     )

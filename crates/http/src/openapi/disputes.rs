@@ -122,6 +122,7 @@ pub(super) fn build_schemas() -> Value {
         "id": reference_schema("IncomingDisputeId"),
         "report_ids": describe_array("ReportId"),
         "report_count": {"type": "integer", "minimum": 0, "description": "It can exceed the length of `report_ids`."},
+        "suspended_count": {"type": "integer", "minimum": 0, "description": "The reports in which any dispute suspends the identifier."},
         "later_report_ids": describe_array("ReportId"),
         "identifier": reference_nullable("Identifier"),
         "received_at": describe_timestamp("When the dispute arrived."),

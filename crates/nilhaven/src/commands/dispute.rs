@@ -146,7 +146,7 @@ fn format_own_dispute(dispute: &Dispute) -> String {
             "is closed: flagged by {}, reviewed by {}",
             count.flagged_by, count.reviewed_by
         ),
-        (DisputeState::Cancelled, _) => "has no count, because a member has left".to_owned(),
+        (DisputeState::Cancelled, _) => "has no count, because the members have changed".to_owned(),
         (DisputeState::Expired, _) => "has no count, because a member did not vote".to_owned(),
         _ => format!("is open; its count comes after {}", dispute.review_ends_at),
     };
@@ -169,6 +169,12 @@ fn format_incoming_dispute(dispute: &IncomingDispute) -> String {
     let unlisted_count = (dispute.report_count).saturating_sub(dispute.report_ids.len() as u64);
     if unlisted_count > 0 {
         lines[0] += &format!(" and {unlisted_count} more");
+    }
+    if dispute.suspended_count > 0 && dispute.decision != Some(Decision::Suspend) {
+        let count = dispute.suspended_count;
+        lines.push(format!(
+            "  another dispute suspends the identifier in {count} of the reports"
+        ));
     }
     if !dispute.later_report_ids.is_empty() {
         let report_ids = dispute.later_report_ids.join(", ");

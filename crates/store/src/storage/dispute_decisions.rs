@@ -82,6 +82,8 @@ pub struct DisputedReports {
     pub report_ids: Vec<String>,
     /// The number of those, without a limit.
     pub report_count: u64,
+    /// The number of reports in which any dispute suspends the identifier.
+    pub suspended_count: u64,
     /// The reports that name the identifier, and that `Suspend` or `Retract` has preceded.
     pub later_report_ids: Vec<String>,
 }
@@ -160,6 +162,7 @@ impl State {
                 Some(Decision::Retract) => dispute.has_affected(id, &link),
             };
             reports.report_count += u64::from(is_listed);
+            reports.suspended_count += u64::from(link.is_named && link.is_suspended());
             let list = match is_listed {
                 true => &mut reports.report_ids,
                 false => &mut reports.later_report_ids,

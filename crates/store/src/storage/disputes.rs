@@ -65,8 +65,16 @@ pub struct OwnDispute {
     pub token: Token,
     /// What the relays get.
     pub offer: Offer,
-    /// `None` until every member has voted.
+    /// `None` until every member has voted, and then [`Self::NO_COUNT`] if one has abstained.
     pub count: Option<DisputeCount>,
+}
+
+impl OwnDispute {
+    /// No sum gives this, since only flaggers review.
+    pub const NO_COUNT: DisputeCount = DisputeCount {
+        flagged_by: 0,
+        reviewed_by: u32::MAX,
+    };
 }
 
 /// This member's part in the count of one dispute.

@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{Operators, list_nodes};
 use crate::disputes::{get_dispute, open_dispute, wait_for_count, wait_for_incoming};
-use crate::harness::{Api, TestCluster};
+use crate::harness::{Api, TestCluster, wait_until};
 
 /// Starts a cluster in which m03 flags `d-1` and is down, and m00 has disputed it as `c-1`.
 fn start_with_absent_flagger() -> TestCluster {
@@ -68,8 +68,16 @@ fn member_does_not_vote_on_a_dispute_that_arrives_after_a_join_and_omits_the_new
     cluster.restart_member("m03");
     wait_for_incoming(&cluster, "m03-0", 1);
 
-    // This one arrives later and has a longer period, so the first would have closed before it.
     open_dispute(&cluster, "c-2", "d-1", 3);
     assert_eq!(wait_for_count(&cluster, "c-2")["flagged_by"], 1);
-    assert_eq!(get_dispute(&cluster, "c-1")["state"], "open");
+    let dispute = wait_until("the end of the first dispute", || {
+        match get_dispute(&cluster, "c-1") {
+            dispute if dispute["state"] == "open" => Err(dispute),
+            dispute => Ok(dispute),
+        }
+    });
+    assert_eq!(
+        [&dispute["state"], &dispute["count"]],
+        [&json!("cancelled"), &json!(null)]
+    );
 }

@@ -151,7 +151,17 @@ impl Node {
             let notice = &dispute.offer.notice;
             let version = versions.get(notice.manifest_version)?;
             let (manifest, secrets) = (&version.consortium.manifest, &version.secrets);
-            let count = open_count(notice, manifest, &secrets.sealing_key, &shares)?;
+            // A member abstains if the members have changed before it got the dispute.
+            let has_other_members = |number| {
+                versions.get(number).is_some_and(|later| {
+                    (later.consortium.manifest.list_counted_ids()).ne(manifest.list_counted_ids())
+                })
+            };
+            let is_cancelled = shares.len() >= manifest.threshold().into()
+                && (notice.manifest_version..=versions.get_newest().manifest.version)
+                    .any(has_other_members);
+            let count = open_count(notice, manifest, &secrets.sealing_key, &shares)
+                .or(is_cancelled.then_some(OwnDispute::NO_COUNT))?;
             Some((dispute.dispute_id.clone(), count))
         };
         let counts = Vec::from_iter(disputes.iter().enumerate().filter_map(find_count));
@@ -252,7 +262,15 @@ impl Node {
             receipts = self.store.get_receipts(ids.clone()).await?;
         }
         let create_vote = |(id, receipt): (NoticeId, Option<Receipt>)| {
-            let Receipt { notice, ballot, .. } = receipt?;
+            let Receipt {
+                notice,
+                ballot,
+                may_vote,
+                ..
+            } = receipt?;
+            if !may_vote {
+                return Some((id, Vote::create_abstention(&mut rand::rng())));
+            }
             let version = (versions.get(notice.manifest_version))
                 .filter(|version| has_approved_members(&versions, &version.consortium.manifest))?;
             Some((id, ballot?.mask(&notice, &version.secrets)?))

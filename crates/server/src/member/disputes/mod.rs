@@ -55,7 +55,9 @@ impl Node {
         let mut voters = (versions.get(notice.manifest_version).into_iter())
             .flat_map(|version| version.consortium.manifest.list_counted_ids());
         let is_removed = |id| versions.get_newest().get_member_index(id).is_none();
-        if dispute.count.is_some() {
+        if dispute.count == Some(OwnDispute::NO_COUNT) {
+            DisputeState::Cancelled
+        } else if dispute.count.is_some() {
             DisputeState::Closed
         } else if voters.any(is_removed) {
             DisputeState::Cancelled
@@ -73,7 +75,7 @@ impl Node {
             opened_at: convert_time(i64::from(notice.opened_at_s) * 1000),
             review_ends_at: convert_time(notice.get_review_end_ms()),
             dispute_id: dispute.dispute_id,
-            count: dispute.count,
+            count: dispute.count.filter(|count| *count != OwnDispute::NO_COUNT),
         }
     }
 
@@ -91,6 +93,7 @@ impl Node {
             review_ends_at: convert_time(dispute.receipt.get_review_end_ms()),
             report_ids: reports.report_ids,
             report_count: reports.report_count,
+            suspended_count: reports.suspended_count,
             later_report_ids: reports.later_report_ids,
             decision: dispute.decision,
         })

@@ -85,6 +85,7 @@ final class DisputeRequests {
                 Instant.parse(body.getString("review_ends_at")),
                 body.has("decision") ? body.getEnum("decision", Decision.class) : null,
                 body.get("report_count", Long.class),
+                body.get("suspended_count", Long.class),
                 laterReportIds.stream().map(String::valueOf).toList());
     }
 }

@@ -9,7 +9,8 @@ import java.util.List;
  * @param reportIds the first 1,000 of {@code reportCount}
  * @param identifier null once no report has it
  * @param decision null until the staff decide
- * @param laterReportIds those that have named the identifier only after a suspension or retraction, which does not apply to them
+ * @param suspendedCount the number of reports in which this or another dispute suspends the identifier
+ * @param laterReportIds those that have named the identifier only after its suspension or retraction
  */
 public record IncomingDispute(
         String id,
@@ -19,6 +20,7 @@ public record IncomingDispute(
         Instant reviewEndsAt,
         Decision decision,
         long reportCount,
+        long suspendedCount,
         List<String> laterReportIds) {
     public IncomingDispute {
         reportIds = List.copyOf(reportIds);

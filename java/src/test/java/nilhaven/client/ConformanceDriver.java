@@ -236,6 +236,7 @@ public final class ConformanceDriver {
                 .with("id", dispute.id())
                 .with("report_ids", dispute.reportIds())
                 .with("report_count", dispute.reportCount())
+                .with("suspended_count", dispute.suspendedCount())
                 .with("later_report_ids", dispute.laterReportIds())
                 .with("identifier", identifier == null ? null : Requests.encodeIdentifier(identifier))
                 .with("decision", dispute.decision());
