@@ -21,7 +21,7 @@ survive the loss of two aggregators, and give the disputer one final count and n
 | connections | The standby links, with a tag byte | A third protocol: a further connection and keep-alive from every node to every relay. The query links: the query thread. |
 | token to reports | A scan of the records, only after a match in the index | A row for each token: a cost for every import, and a backfill. The identifier's search hash in the notice: every member could enumerate it offline. |
 | the review period | In the notice; 30 days by default | In the manifest: a new format. A disputer gains nothing from a short one, since a query gives it the number of flaggers anyway. |
-| suspension | An amendment that expires the reports; upholding restores their expiry | A fourth report state: expiry, timelines, backups and exports would all need it. |
+| suspension | An amendment that expires the reports; upholding restores their expiry. [That was wrong](suspensions.md). | A fourth report state: expiry, timelines, backups and exports would all need it. |
 
 ## Leaks that the design had to close
 

@@ -16,7 +16,7 @@ use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress};
 use super::state::{RECORDS, State};
 use super::timeline::DAY_MS;
 use super::transaction::Transaction;
-use crate::codec::create_corruption_error;
+use crate::codec::{create_corruption_error, encode};
 use crate::raft_types::Operation;
 use crate::report::{ReportState, StoredReport};
 
@@ -28,6 +28,9 @@ pub(super) const CLOCK_TOLERANCE_MS: i64 = 60_000;
 /// The age of a backlog of unscheduled reports at which lookups fail. Failing earlier would gain nothing, because holders
 /// answer for this long after a withdrawal.
 const MAX_BACKLOG_AGE_MS: u64 = 3_000;
+/// While the cursor is in a midnight's reports, levels are published: the standby tables count the reports that expire
+/// later until the cursor arrives. That must not include a write that was due already, so this row has its time.
+const DUE_WRITE_KEY: &[u8] = b"E";
 
 /// Divides `operations` into commands, each of which saves no more reports that are due at
 /// `unix_time_ms` than it can expire. Such a report then never counts.
@@ -102,7 +105,15 @@ impl State {
 impl Transaction<'_> {
     /// Adds a new report to the expiry order, and returns the state in which it starts.
     pub(super) fn schedule_expiry(&mut self, report: &StoredReport) -> ReportState {
-        self.insert_expiry_entry(self.progress.age_limit.create_entry(&report.content))
+        let entry = self.progress.age_limit.create_entry(&report.content);
+        let midnight_ms = i64::from(self.progress.unix_day) * DAY_MS;
+        if let Some((entry, now_ms)) = entry.as_ref().zip(self.unix_time_ms)
+            && (midnight_ms + 1..=now_ms).contains(&entry.expires_at_ms)
+            && !self.progress.has_expired_through(midnight_ms)
+        {
+            (self.pending_rows).insert(DUE_WRITE_KEY.to_vec(), Some(encode(&now_ms)));
+        }
+        self.insert_expiry_entry(entry)
     }
 
     /// Returns the state of a report that has `entry`.
@@ -138,7 +149,8 @@ impl Transaction<'_> {
         self.refresh_timelines()?;
         self.is_advancing_time = false;
         self.backlog_age_ms = self.progress.get_backlog_age_ms(unix_time_ms);
-        self.has_intraday_backlog = is_intraday && !self.progress.has_expired_through(unix_time_ms);
+        self.has_intraday_backlog = !self.progress.has_expired_through(unix_time_ms)
+            && (is_intraday || self.read_value::<i64>(DUE_WRITE_KEY)? > Some(midnight_ms));
         // A backlog ends only with the commit, which updates the index.
         (self.state.backlog_age_ms).fetch_max(self.backlog_age_ms, Ordering::AcqRel);
         (self.state.has_intraday_backlog).fetch_or(self.has_intraday_backlog, Ordering::AcqRel);

@@ -9,6 +9,7 @@
 //! | `c`, build ID, token hash | the levels by day in that build, and the current ones |
 //! | `a` | the API tokens, once one has been created |
 //! | `d`, lane, due time, hash of an identifier | empty |
+//! | `E` | the time of the last write that was due during a midnight's backlog; see [`super::expiry`] |
 //! | `e`, expiry time, report ID | empty |
 //! | `g` | [`Staging`](super::staging::Staging) |
 //! | `h`, report ID | the checksum of the content that the first amendment has replaced |

@@ -9,6 +9,7 @@ mod dispute_backup;
 mod dispute_comparison;
 mod disputes;
 mod disputes_v4;
+mod due_writes;
 mod encryption;
 mod erasure;
 mod formats;
