@@ -6,9 +6,8 @@
 
 **Cause.** The [check before a restore](restore-exhausts-import-budget.md) counts distinct identifiers. A node evaluates equal ones once only while both are in flight.
 
-**Not fixed.** The cost lies between the distinct and the total count, and depends on timing. Two changes were rejected without a run:
+**Fix.** A node evaluates each distinct identifier of a request once, and the check counts the distinct identifiers of each request, over all files. That is an upper bound, unless requests are retried.
 
-- Counting every occurrence would refuse restores that fit, and delay their recovery until the next manifest version.
-- Deduplicating only within the uploader's window does not change this case, because 32 batches hold 32,000 reports. Nor is it a lower bound: a slow batch can overlap any later one.
+**Cost.** A restore that would have fitted only because its requests overlap is refused. This was once the reason against counting occurrences, but such a restore could equally spend the budget and fail.
 
-**Test.** `repeated_identifiers_pass_budget_check` in `tests/known_issues` is expected to fail.
+**Tests.** `an_identifier_needs_budget_for_each_request_that_has_it`, and `repeated_identifiers_pass_budget_check` in `tests/known_issues`.

@@ -19,6 +19,7 @@ its decision has changed. A restore repeats the change for a report at or before
 It must be valid on empty disks, to run the restore. The fence had its revocation under the number of the lost history, but nothing read that afterwards. A backup now has its
 history's number, and the last step of a restore revokes `config` if the fence has a revocation since. A backup without tokens has no number, and takes the previous history.
 
-## What stays open
+## The audit log
 
-Backups lack the audit log. A restore writes entries of its own first, so an old chain could only be kept beside the new one, which an archive from `nilhaven audit` already does.
+Backups lacked it until format 4. A restore now [appends its entries](../design/merging-backups.md#the-audit-log) to the new log. `audit_log_survives_a_restore_onto_empty_disks` and
+`audit_entry_is_restored_once_through_any_number_of_logs` show that. It makes a backup larger by about 400 bytes for each request that has not been pruned.

@@ -43,12 +43,14 @@ impl Client {
     }
 
     /// Adds rows from [`Self::back_up_statistics`]. Of two versions of a row, the later one stays.
-    pub async fn restore_statistics(&self, restore: &StatisticsRestore) -> Result<(), ClientError> {
+    /// Only other content under the same revision is a conflict.
+    pub async fn restore_statistics(
+        &self,
+        restore: &StatisticsRestore,
+    ) -> Result<Vec<ReportOutcome>, ClientError> {
         let request = Request::new(Method::POST, "v1/statistics-backup")
             .with_json(restore)
             .with_result_count(restore.rows.len());
-        self.execute::<OutcomeBatchResponse>(request)
-            .await
-            .map(drop)
+        Ok(self.execute::<OutcomeBatchResponse>(request).await?.results)
     }
 }

@@ -110,6 +110,7 @@ pub(crate) async fn write_entries(
     continuation: Option<Continuation>,
     mut on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
+    let replaced_ids = previous.as_ref().map(PreviousBackup::list_full_ids);
     let (mut earlier_backups, mut base_backup) = (Vec::from_iter(previous), None);
     if let Some(path) = base {
         let file = BackupFile::open(client, path, None).await?;
@@ -130,6 +131,7 @@ pub(crate) async fn write_entries(
     header.owner = Some(token_line.api_tokens.owner.clone());
     header.base_id = base_backup.as_ref().map(|base| base.id.clone());
     header.audit_head = Some(audit_head);
+    header.replaced_ids = replaced_ids.unwrap_or_default();
     if let Some(continuation) = continuation {
         audit_start = Some(continuation.audit_head);
         (header.position, header.previous_id) =

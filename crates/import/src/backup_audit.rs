@@ -71,17 +71,14 @@ pub(crate) async fn restore_audit_entries(
     client: &Client,
     files: impl Iterator<Item = &BackupFile>,
 ) -> Result<bool, ImportError> {
-    let files = Vec::from_iter(files);
-    if files.is_empty() {
-        return Ok(true);
-    }
     let store = client.get_status().await?.node.store.unwrap_or_default();
-    let pruned = fetch_bounds(client).await?.pruned;
+    let mut pruned_sequence = None;
     for file in files {
         // What the same history has pruned stays pruned.
-        let last_pruned_sequence = match &file.header.history_id {
-            Some(id) if Some(id) == store.history_id.as_ref() => pruned.sequence,
-            _ => 0,
+        let last_pruned_sequence = match pruned_sequence {
+            _ if store.history_id.is_none() || store.history_id != file.header.history_id => 0,
+            Some(sequence) => sequence,
+            None => *pruned_sequence.insert(fetch_bounds(client).await?.pruned.sequence),
         };
         let mut batches = pin!(stream_lines(file, &[LineKind::Audit])?);
         while let Some(lines) = batches.try_next().await? {

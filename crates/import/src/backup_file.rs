@@ -53,6 +53,9 @@ pub(crate) struct Header {
     /// In that directory, the [`BackupFile::id`] of the previous file. Like the next fields, it is new in version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous_id: Option<String>,
+    /// In a full backup, the [`BackupFile::id`] of the full ones that it has replaced, from the newest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced_ids: Vec<String>,
     /// See [`nilhaven_api::TokenBackup::owner`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<String>,

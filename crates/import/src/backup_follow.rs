@@ -305,6 +305,10 @@ pub async fn follow_backup(
 ) -> Result<Infallible, ImportError> {
     let open_directory = || {
         (fs::DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
+        // The directory and its parents may be new. One that cannot be opened or synced is not.
+        for parent in directory.canonicalize()?.ancestors().skip(1) {
+            let _ = File::open(parent).and_then(|parent| parent.sync_all());
+        }
         File::create(directory.join("LOCK"))
     };
     let lock = open_directory().map_err(ImportError::for_file(directory))?;

@@ -17,6 +17,9 @@ use crate::{
     backup_tokens::TokenLine,
 };
 
+/// An orphaned differential backup stays restorable for a year of daily full ones.
+const MAX_REPLACED_IDS: usize = 366;
+
 /// A backup's reports, or its retractions. Each kind is in ascending order of ID.
 struct ReportCursor {
     reader: BackupReader,
@@ -103,6 +106,13 @@ impl PreviousBackup {
 
     pub fn is_full(&self) -> bool {
         self.file.header.base_id.is_none()
+    }
+
+    /// Returns the IDs of the newest full backups whose contents this file has.
+    pub fn list_full_ids(&self) -> Vec<String> {
+        let ids = (self.is_full().then_some(&self.file.id)).into_iter();
+        let ids = ids.chain(&self.file.header.replaced_ids);
+        ids.take(MAX_REPLACED_IDS).cloned().collect()
     }
 
     pub fn set_member_history(&mut self, history_id: Option<&str>) {
@@ -207,28 +217,25 @@ impl PreviousBackup {
             }
         }
         while let Some(Entry::Disputes(page)) = reader.read_unverified_entry(LineKind::Disputes)? {
-            let description = "a dispute or its decision";
-            (self.check_member(client, BackupCheck::Disputes(page), description)).await?;
+            let check = BackupCheck::Disputes(page);
+            let ask_node = async |client: Client| {
+                let receipt = client.check_backup(&check).await?;
+                Ok(receipt.present.then_some(()))
+            };
+            if try_each_node(client, ask_node).await?.is_none() {
+                return Err(self.create_loss_error("a dispute or its decision".to_owned()));
+            }
         }
-        if let Some(head) = self.file.header.audit_head {
+        if let Some(head) = self.file.header.audit_head
+            && !client
+                .check_backup(&BackupCheck::AuditEntry(head))
+                .await?
+                .present
+        {
             let description = format!("entry {} of the audit log", head.sequence);
-            (self.check_member(client, BackupCheck::AuditEntry(head), &description)).await?;
+            return Err(self.create_loss_error(description));
         }
         Ok(())
-    }
-
-    async fn check_member(
-        &self,
-        client: &Client,
-        check: BackupCheck,
-        description: &str,
-    ) -> Result<(), ImportError> {
-        let ask_node = async |client: Client| {
-            let receipt = client.check_backup(&check).await?;
-            Ok(receipt.present.then_some(()))
-        };
-        let result = try_each_node(client, ask_node).await?;
-        result.ok_or_else(|| self.create_loss_error(description.to_owned()))
     }
 }
 

@@ -28,7 +28,7 @@ impl TokenLine {
     }
 
     /// Adds the tokens and revocations of an earlier file, which may be from before a loss.
-    /// [`TokenBackup::history`] decides on `config`.
+    /// The member's fence keeps a revocation of `config`.
     pub fn add_older_tokens(&mut self, older: &Self) {
         let tokens = &mut self.api_tokens.tokens;
         let names: HashSet<_> = tokens.iter().map(|token| token.name.clone()).collect();
@@ -50,27 +50,6 @@ impl TokenLine {
             .tokens
             .retain(|token| token.name != CONFIG_TOKEN_NAME);
         client.restore_tokens(&backup).await.map(drop)
-    }
-
-    /// For a backup without tokens, once the new history has started. Returns a receipt if `config`
-    /// was revoked in the previous one, and so is now.
-    pub async fn restore_config_revocation(
-        client: &Client,
-    ) -> Result<Option<TokenRestoreReceipt>, ClientError> {
-        let mut backup = client.back_up_tokens().await?;
-        backup.history = backup.history.saturating_sub(1);
-        backup
-            .tokens
-            .retain(|token| token.name == CONFIG_TOKEN_NAME && !token.revoked);
-        if backup.tokens.is_empty() {
-            return Ok(None);
-        }
-        let receipt = client.restore_tokens(&backup).await?;
-        let is_valid = receipt
-            .admin_tokens
-            .iter()
-            .any(|name| name == CONFIG_TOKEN_NAME);
-        Ok((!is_valid).then_some(receipt))
     }
 
     pub async fn restore_all_tokens(

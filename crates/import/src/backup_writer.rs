@@ -36,6 +36,7 @@ pub(crate) async fn create_header(
         base_id: None,
         position: None,
         previous_id: None,
+        replaced_ids: Vec::new(),
         owner: None,
         history_id: node.store.and_then(|store| store.history_id),
         audit_head: None,

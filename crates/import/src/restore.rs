@@ -3,7 +3,14 @@
 //! A store that is current counts each write at once. So the order of the writes ensures that no
 //! identifier is ever flagged that the complete restore leaves unflagged.
 
-use std::{path::Path, pin::pin, sync::Arc};
+use std::{
+    path::Path,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use nilhaven_api::{
@@ -21,7 +28,6 @@ use crate::{
     backup_file::{BackupFile, BackupReader, Entry, Line, LineKind, parse_entry},
     backup_follow::open_followed_backups,
     backup_levels::restore_service_levels,
-    backup_tokens::TokenLine,
     restore_budget::check_import_budget,
     restore_entries::{Entries, parse_entries},
     restore_plan::RestorePlan,
@@ -54,7 +60,7 @@ impl<'a, P: AsRef<Path> + ?Sized> From<&'a P> for BackupSource<'a> {
 }
 
 impl BackupSource<'_> {
-    /// Returns the files from the oldest to the newest.
+    /// Returns the full backup, and then the others from the oldest.
     async fn open_files(
         self,
         client: &Client,
@@ -71,7 +77,9 @@ impl BackupSource<'_> {
                 .ok_or(ImportError::BaseMissing);
         };
         let base = BackupFile::open(client, base_path, keys).await?;
-        if file.header.base_id.as_ref() != Some(&base.id) {
+        // A full backup has everything of those that it has replaced.
+        let is_base = |id: &String| *id == base.id || base.header.replaced_ids.contains(id);
+        if !file.header.base_id.as_ref().is_some_and(is_base) {
             return Err(ImportError::WrongBase(base.path));
         }
         Ok(vec![base, file])
@@ -86,6 +94,8 @@ pub struct RestoreSummary {
     pub reports: OutcomeCounts,
     /// Retractions that were applied.
     pub retractions: u64,
+    /// Outcomes of which the member has the same revision with other content, which it keeps.
+    pub outcome_conflicts: u64,
     /// The first few IDs with the outcome `conflict`.
     pub first_conflicts: Vec<String>,
     /// Whether the store was behind, and has started a new history from the restored reports.
@@ -159,9 +169,6 @@ pub async fn restore_backup(
             let receipt = (token_line.restore_all_tokens(client).await)
                 .map_err(ImportError::RestoreUnfinished)?;
             summary.tokens = Some(receipt);
-        } else if summary.new_history {
-            summary.tokens = (TokenLine::restore_config_revocation(client).await)
-                .map_err(ImportError::RestoreUnfinished)?;
         }
         return Ok(summary);
     }
@@ -232,7 +239,7 @@ impl RestoreAttempt<'_> {
         )?;
         // Release 0.6.0 wrote a suspension into its report, which the dispute now corrects.
         self.restore_disputes().await?;
-        self.restore_statistics().await?;
+        summary.outcome_conflicts = self.restore_statistics().await?;
         summary.audit_log_skipped = !is_own_audit_log;
         summary.disputes_skipped =
             self.omits_disputes && (self.plan.list_files_with(LineKind::Disputes).next()).is_some();
@@ -297,13 +304,13 @@ impl RestoreAttempt<'_> {
         Ok((outcomes.collect(), retraction_count))
     }
 
-    /// Passes each entry of `kind` in any file to `restore_entry`, in no order.
+    /// Passes each entry of `kind` in any file to `restore_entry`. Those of one file have no order.
     async fn restore_entries(
         &self,
         kind: &'static [LineKind; 1],
         restore_entry: impl AsyncFn(Entry) -> Result<(), ImportError>,
     ) -> Result<(), ImportError> {
-        for file in self.plan.list_files_with(kind[0]) {
+        for file in self.plan.list_files_by_precedence(kind[0]) {
             stream_lines(file, kind)?
                 .map_ok(|lines| futures::stream::iter(lines).map(|line| parse_entry(&line)))
                 .try_flatten()
@@ -324,17 +331,22 @@ impl RestoreAttempt<'_> {
         (self.restore_entries(&[LineKind::Disputes], restore_entry)).await
     }
 
-    async fn restore_statistics(&self) -> Result<(), ImportError> {
+    /// Returns the number of conflicts.
+    async fn restore_statistics(&self) -> Result<u64, ImportError> {
+        let conflict_count = AtomicU64::new(0);
         let restore_entry = async |entry| {
             if let Entry::Statistics(mut restore) = entry {
                 (restore.rows).retain(|row| self.plan.revisions.is_row_selected(row));
                 if !restore.rows.is_empty() {
-                    self.uploader.client.restore_statistics(&restore).await?;
+                    let mut results = self.uploader.client.restore_statistics(&restore).await?;
+                    results.retain(|result| *result == ReportOutcome::Conflict);
+                    conflict_count.fetch_add(results.len() as u64, Ordering::Relaxed);
                 }
             }
             Ok(())
         };
-        (self.restore_entries(&[LineKind::Statistics], restore_entry)).await
+        (self.restore_entries(&[LineKind::Statistics], restore_entry)).await?;
+        Ok(conflict_count.into_inner())
     }
 }
 

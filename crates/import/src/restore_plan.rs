@@ -17,8 +17,10 @@ struct VerifiedFile {
 }
 
 pub(crate) struct RestorePlan {
-    /// From the oldest to the newest. There is at least one.
+    /// The full backup, and then the others from the oldest.
     files: Vec<VerifiedFile>,
+    /// Whether the full backup has replaced the base of the other file, and so is newer than that.
+    is_base_newer: bool,
     pub revisions: Arc<RevisionSelection>,
     /// The tokens and revocations of all files.
     pub token_line: Option<TokenLine>,
@@ -27,9 +29,11 @@ pub(crate) struct RestorePlan {
 }
 
 impl RestorePlan {
-    /// Reads `files`, which start with the oldest. It blocks.
+    /// Reads `files`, which start with the full backup. It blocks.
     pub fn create(files: Vec<BackupFile>) -> Result<Self, ImportError> {
-        let mut revisions = RevisionSelection::default();
+        let is_base_newer =
+            (files.get(1)).is_some_and(|file| file.header.base_id.as_ref() != Some(&files[0].id));
+        let mut revisions = RevisionSelection::new(is_base_newer);
         for file in files.iter().skip(1) {
             let mut reader = BackupReader::open(file)?;
             while let Some(lines) = reader.read_batch(&[Report, Statistics])? {
@@ -56,13 +60,19 @@ impl RestorePlan {
                 }
             }
             if let Some(mut newer) = reader.token_line {
-                token_line.inspect(|older| newer.add_older_tokens(older));
+                if let Some(mut older) = token_line {
+                    if is_base_newer {
+                        std::mem::swap(&mut older, &mut newer);
+                    }
+                    newer.add_older_tokens(&older);
+                }
                 token_line = Some(newer);
             }
             verified_files.push(VerifiedFile { file, kinds });
         }
         Ok(Self {
             files: verified_files,
+            is_base_newer,
             revisions: revisions.into(),
             token_line,
             entry_count,
@@ -75,25 +85,27 @@ impl RestorePlan {
         files.filter_map(move |verified| verified.kinds.contains(&kind).then_some(&verified.file))
     }
 
+    /// Like [`Self::list_files_with`], but a later history precedes an earlier one, so that its content
+    /// stays if both have used one ID.
+    pub fn list_files_by_precedence(&self, kind: LineKind) -> Vec<&BackupFile> {
+        let files = Vec::from_iter(self.list_files_with(kind));
+        let histories = files.chunk_by(|left, right| {
+            self.is_base_newer || left.header.history_id == right.header.history_id
+        });
+        histories.rev().flatten().copied().collect()
+    }
+
     /// Returns the order in which the reports and retractions are sent, as files and their kinds of lines.
     ///
-    /// The retractions of later files precede every report. Those of the first file need not, since
-    /// a later file is written only while the member has them. A later history precedes an earlier
-    /// one, so that its content stays if both have used one ID.
+    /// No retraction follows a report of another file. Those of a single file need no pass of their own.
     pub fn list_report_passes(&self) -> Vec<(&BackupFile, &'static [LineKind])> {
-        let is_first = |file: &BackupFile| file.id == self.files[0].file.id;
-        let retractions = (self.list_files_with(Retraction))
-            .filter(|file| !is_first(file))
-            .map(|file| (file, &[Retraction][..]));
-        let histories = (self.files)
-            .chunk_by(|left, right| left.file.header.history_id == right.file.header.history_id);
-        let reports = histories.rev().flatten().filter_map(|verified| {
-            let file = &verified.file;
-            match is_first(file) {
-                true => Some((file, &[Report, Retraction][..])),
-                false => (verified.kinds.contains(&Report)).then_some((file, &[Report][..])),
-            }
-        });
-        retractions.chain(reports).collect()
+        if let [only] = &self.files[..] {
+            return vec![(&only.file, &[Report, Retraction])];
+        }
+        let retractions = (self.list_files_with(Retraction)).map(|file| (file, &[Retraction][..]));
+        let reports = self.list_files_by_precedence(Report).into_iter();
+        retractions
+            .chain(reports.map(|file| (file, &[Report][..])))
+            .collect()
     }
 }

@@ -58,18 +58,29 @@ fn compute_report_key(report: &ReportRequest) -> Key {
 
 /// It takes about 100 bytes for each report or outcome that was amended after the first file.
 #[derive(Default)]
-pub(crate) struct RevisionSelection(HashMap<Key, Versions>);
+pub(crate) struct RevisionSelection {
+    versions: HashMap<Key, Versions>,
+    /// Whether the order of the files says nothing of the writes, so that the highest revision is selected.
+    is_unordered: bool,
+}
 
 impl RevisionSelection {
+    pub fn new(is_unordered: bool) -> Self {
+        Self {
+            versions: HashMap::default(),
+            is_unordered,
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.versions.is_empty()
     }
 
     /// Must get every entry of the files after the first, before any call of [`Self::add_entry`].
     pub fn track_amendments(&mut self, entry: &Entry) {
         visit_versions(entry, |key, revision, _| {
             if revision > FIRST_REVISION {
-                self.0.entry(key).or_default();
+                self.versions.entry(key).or_default();
             }
         });
     }
@@ -77,7 +88,7 @@ impl RevisionSelection {
     /// Must get every entry of all files, from the oldest.
     pub fn add_entry(&mut self, entry: &Entry) {
         visit_versions(entry, |key, _, compute_version| {
-            if let Some(versions) = self.0.get_mut(&key) {
+            if let Some(versions) = self.versions.get_mut(&key) {
                 versions.add_version(compute_version());
             }
         });
@@ -100,7 +111,13 @@ impl RevisionSelection {
     }
 
     fn is_selected(&self, key: Key, compute_version: impl Fn() -> Version) -> bool {
-        (self.0.get(&key)).is_none_or(|versions| versions.0.last() == Some(&compute_version()))
+        self.versions.get(&key).is_none_or(|Versions(known)| {
+            let version = compute_version();
+            match self.is_unordered {
+                true => known.iter().all(|other| other.revision <= version.revision),
+                false => known.last() == Some(&version),
+            }
+        })
     }
 }
 

@@ -19,13 +19,13 @@ const SEARCH_PAGE_SIZE: usize = 4;
 
 impl Store {
     /// Merges `rows` in order, with the durability of a save. Repeating the call is safe.
-    /// A store that is behind takes them only with `is_restore`.
+    /// A store that is behind takes them only with `is_restore`, for which a replaced revision is no conflict.
     pub async fn save_statistics_rows(
         &self,
         rows: Vec<StatisticsRow>,
         is_restore: bool,
     ) -> Result<Vec<SaveOutcome>, StoreError> {
-        let operations = rows.into_iter().map(Operation::MergeStatistics);
+        let operations = rows.clone().into_iter().map(Operation::MergeStatistics);
         let outcomes = match self.check_history() {
             Err(HistoryError::Behind) if is_restore => self.write_while_behind(operations).await?,
             _ => {
@@ -40,7 +40,20 @@ impl Store {
             Outcome::Statistics(outcome) => Ok(outcome),
             _ => Err(Unavailability::InvalidMessage.into()),
         };
-        outcomes.into_iter().map(convert_outcome).collect()
+        let mut outcomes: Vec<_> =
+            (outcomes.into_iter().map(convert_outcome)).collect::<Result<_, StoreError>>()?;
+        if !is_restore || !outcomes.contains(&SaveOutcome::Conflict) {
+            return Ok(outcomes);
+        }
+        self.read_records(move |state| {
+            for (row, outcome) in rows.iter().zip(&mut outcomes) {
+                if *outcome == SaveOutcome::Conflict && state.has_higher_revision(row)? {
+                    *outcome = SaveOutcome::Duplicate;
+                }
+            }
+            Ok(outcomes)
+        })
+        .await
     }
 
     /// Commits a row that its writer can repeat, without waiting for the aggregators.

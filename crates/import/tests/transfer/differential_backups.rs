@@ -54,6 +54,7 @@ async fn a_differential_backup_is_restored_only_with_its_own_base() {
     let base = create_backup_file(&directory, &client).await;
     let path = directory.path().join("daily.backup");
     create_differential(&client, &path, &base).await.unwrap();
+    fs::remove_file(&base).unwrap();
     create_backup(&client, &base, BackupEncryption::StorageKey, |_| {})
         .await
         .unwrap();
@@ -96,4 +97,46 @@ async fn a_differential_backup_needs_an_intact_full_base_and_replaces_none() {
         "{result:?}"
     );
     assert!(!unwritten.exists() && fs::read(&base).unwrap() == contents);
+}
+
+#[tokio::test]
+async fn a_full_backup_that_has_replaced_the_base_is_a_base_too() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let base = create_backup_file(&directory, &client).await;
+    let set_revision = |report_id: &str, revision| {
+        let reports = &mut member.lock().reports;
+        reports
+            .get_mut(report_id)
+            .unwrap()
+            .as_mut()
+            .unwrap()
+            .revision = revision;
+    };
+    let (path, earlier_reports) = (
+        directory.path().join("daily"),
+        member.lock().reports.clone(),
+    );
+    set_revision("r1", 3);
+    set_revision("r2", 2);
+    client.retract_report("r3").await.unwrap();
+    create_differential(&client, &path, &base).await.unwrap();
+    // The member loses those changes, makes others, and writes two full backups.
+    member.lock().reports = earlier_reports;
+    member.lock().store_number += 1;
+    set_revision("r1", 2);
+    set_revision("r2", 3);
+    for _ in 0..2 {
+        let result = create_backup(&client, &base, BackupEncryption::StorageKey, |_| {}).await;
+        result.unwrap();
+    }
+    set_revision("r1", 3);
+    client.retract_report("r3").await.unwrap();
+    let expected = std::mem::take(&mut member.lock().reports);
+    let source = BackupSource {
+        base: Some(&base),
+        ..BackupSource::from(&path)
+    };
+    let summary = restore_backup(&client, source, None, 4, |_, _| {}).await;
+    assert_eq!(summary.unwrap().reports.conflicts, 0);
+    assert!(member.lock().reports == expected);
 }

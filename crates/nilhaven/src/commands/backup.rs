@@ -169,6 +169,11 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         summary.reports.conflicts,
         summary.first_conflicts
     );
+    ensure!(
+        summary.outcome_conflicts == 0,
+        "the member has other content for {} outcomes, and keeps it",
+        summary.outcome_conflicts
+    );
     Ok(())
 }
 

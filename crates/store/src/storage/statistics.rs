@@ -145,6 +145,15 @@ impl Transaction<'_> {
 }
 
 impl State {
+    pub(crate) fn has_higher_revision(&self, row: &StatisticsRow) -> io::Result<bool> {
+        Ok(match (row, self.read_value(&create_row_key(row))?) {
+            (StatisticsRow::Outcome(record), Some(StatisticsRow::Outcome(saved))) => {
+                saved.revision > record.revision
+            }
+            _ => false,
+        })
+    }
+
     /// Adds up the rows of `unix_days`.
     pub(crate) fn read_statistics(
         &self,

@@ -1,8 +1,10 @@
 //! The audit entries, checksums and canonical forms that a backup reads and restores.
 
+use nilhaven_api::PaymentOutcome::{Fraud, Legitimate};
 use nilhaven_api::{
     AuditAction, AuditEntry, AuditEvent, AuditQuery, Identifier, IdentifierType, Rules,
 };
+use nilhaven_api::{OutcomeRecord, StatisticsRow, Verdict};
 use nilhaven_store::{AuditKey, SaveOutcome, Store};
 
 use crate::harness::{Group, create_report, create_token, save_with_retries};
@@ -117,4 +119,26 @@ async fn details_have_the_token_of_a_canonical_form_that_an_upgrade_has_added() 
         details.unwrap()[0].canonical_forms,
         [(canonical, create_token(2))]
     );
+}
+
+#[tokio::test]
+async fn restored_outcome_conflicts_only_with_the_same_revision() {
+    let group = Group::start(1).await;
+    let create_row = |(outcome, revision)| {
+        StatisticsRow::Outcome(OutcomeRecord {
+            query_id: "01900000-0000-7000-8000-000000000001".parse().unwrap(),
+            verdict: Verdict::Suspicious,
+            outcome,
+            amount_minor: None,
+            currency: None,
+            revision,
+        })
+    };
+    let rows = [(Fraud, 2), (Legitimate, 1), (Legitimate, 2)].map(create_row);
+    let outcomes = group
+        .get_store(0)
+        .save_statistics_rows(rows.into(), true)
+        .await;
+    use SaveOutcome::{Conflict, Created, Duplicate};
+    assert_eq!(outcomes.unwrap(), [Created, Duplicate, Conflict]);
 }
