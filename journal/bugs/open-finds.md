@@ -7,7 +7,6 @@ The [known issues](../../docs/known-issues.md) list the reproduced bugs. Indepen
 | tokens | An upgraded node gave 401 for valid tokens for 0.3 s. It had two siblings of 0.4.0, and all three ran on old directories. | seen once |
 | store | In a member of five, writes at healthy nodes failed for 6 s while one node's syncs took 1.5 s. | seen once |
 | store | With delays of 300 to 700 ms on a leader's links to its siblings, an expired report counted for 5 to 7 s. | four sums |
-| store | After repeated losses of all of a member's disks, a listed quarantine kept erased identifiers past a compaction, perhaps needlessly. | seen once |
 | store | Restoring 30,000 retractions took 61 s on a current store, and 3 s on one that was behind. | seen once |
 | queries | Lookups that a sibling forwards pass admission control, while local ones are exempt. | read |
 | standby | A few verdicts were incomplete just after a cut between an aggregator and members had ended. | seen twice |
@@ -20,7 +19,3 @@ The [known issues](../../docs/known-issues.md) list the reproduced bugs. Indepen
 | command line | `device:device:d-1` and `"device: email=X"` each pass as one device. | seen once |
 | tokens | A superseded node still serves `GET /v1/tokens`, perhaps with an old list. | seen once |
 | standby | A ready member withdrew its cover for 3.7 s, 15 s after a run's last fault. The cause was not traced. | seen once |
-
-## Seen once at a load average of 400
-
-- `one_real_disk_replaces_empty_or_old_ones_of_a_later_generation` found a quarantine after every node had compacted. A compaction may be recorded before the quarantine counts as redundant, which would delay an erasure. Not traced.

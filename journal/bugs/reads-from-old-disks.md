@@ -11,5 +11,5 @@ showed that two nodes on earlier machines passed it, so it now also needs all th
 
 **Cost.** While no majority of the aggregators answers, a node that has rebooted, or any restarted node of five, gives 503 without that parameter.
 
-**Test.** `without_aggregators_only_a_store_that_is_known_to_be_current_is_exported`, and
+**Test.** `without_aggregators_a_store_is_exported_only_as_unverified`, and
 `majority_that_returns_to_earlier_machines_is_behind_until_the_third_node_replaces_it`.

@@ -55,6 +55,8 @@ The same reviewer checked these arguments.
 - Such a node has the same inputs with and without a revocation, and must serve status and attestation.
 - A revocation is lost if all its copies are rolled back before any aggregator was reachable.
 
+The first and the last are now [refused](../bugs/unfenced-reads-and-revocations.md) instead.
+
 ## The connections that a restored member did not open
 
 An earlier script started the new node 0 while the old node 0 ran, and waiting for its connections timed out in 5 of 6 runs. The transport keeps one connection for each node ID and closes

@@ -11,7 +11,7 @@ Any interruption, even a leader's pause of 3 s, made the transfer start over.
 | let Raft install the snapshot's position at once, and append before the state arrives | The node's log would then be as high as any, without a state. Recovery, attestation and admission compare logs, and each would need an exception. |
 | **a file for each committed write, outside Raft** | Chosen. Only the leader's count of copies changes, and only with three nodes, where both complete nodes then have each acknowledged write. |
 
-A copy that nothing reads would be no copy. So a node whose copy is not in the group's history commits it again, once that history is current: after the restore, so that amendments find their reports.
+A copy that nothing reads would be no copy. So a node whose copy is not in the group's history commits it again, after the restore and [before the new history starts](../bugs/write-copies-dropped-or-late.md).
 The witness counts the copies too. Otherwise the loss of both complete disks could pass unnoticed.
 
 The loss of both other disks during a transfer still loses what the new node had not received, as it always did. The copies keep the writes of that time.

@@ -70,7 +70,7 @@ the tests open. With the manifests no longer excluded, 1,500 random byte flips i
 - **Cheating aggregators and members** can falsify verdicts or stop the service. Preventing that needs range proofs and
   Byzantine agreement. The threat model now lists what each can do.
 - **A journal batch's sequence number** is outside the checksum that `fjall` computes. Corrupting it can reorder writes,
-  which the store notices only if the two keyspaces then disagree.
+  which the store noticed only if the two keyspaces then disagreed. The [chain of batches](../bugs/journal-gaps.md) has since detected it.
 - Not read: the console's JavaScript, the gRPC scorer's client, the importer, and the index's lock-free tables.
 
 ## Second review: `53a2609` to `86698c9`

@@ -76,6 +76,17 @@ pub struct Approval {
     pub approver: String,
 }
 
+/// The result of storing an [`Approval`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ApprovalOutcome {
+    /// It has replaced any approval with the same subject.
+    Applied,
+    /// The member has [`crate::limits::MAX_APPROVALS`] approvals.
+    LimitReached,
+    /// The same grant was applied before, and has since been withdrawn or replaced.
+    Replaced,
+}
+
 /// The answer to `GET /v1/approvals`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApprovalList {

@@ -37,7 +37,7 @@ pub use admin::{
     ApprovalReceipt, Attestation, Cover, DecisionRecord, Injection, ManifestApproval,
     ManifestReceipt,
 };
-pub use approval::{Approval, ApprovalAction, ApprovalList, ApprovalRequest};
+pub use approval::{Approval, ApprovalAction, ApprovalList, ApprovalOutcome, ApprovalRequest};
 pub use audit::{
     AuditAction, AuditChainError, AuditEntry, AuditEvent, AuditHash, AuditPage, AuditPosition,
     AuditPruning, AuditPruningReceipt, AuditQuery, REASON_HEADER,

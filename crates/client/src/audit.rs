@@ -18,6 +18,10 @@ impl Client {
             ("limit", query.limit.map(|limit| limit.to_string())),
             ("caller", query.caller.clone()),
             ("report_id", query.report_id.clone()),
+            (
+                "unverified",
+                self.allows_unverified_export.then(|| "true".to_owned()),
+            ),
         ];
         (request.parameters).extend(
             parameters

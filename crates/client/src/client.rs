@@ -29,7 +29,7 @@ pub struct Client {
     query_policy: RetryPolicy,
     report_policy: RetryPolicy,
     provisional_refusal_retries: u32,
-    allows_unverified_export: bool,
+    pub(crate) allows_unverified_export: bool,
     /// Percent-encoded.
     reason: Option<Arc<str>>,
 }

@@ -390,10 +390,11 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
 
-    /// Returns one page of the audit log.
+    /// Returns one page of the audit log. [`Self::export_reports`] describes `allows_unverified`.
     fn read_audit_page(
         &self,
         _query: AuditQuery,
+        _allows_unverified: bool,
     ) -> impl Future<Output = Result<AuditPage, Unavailable>> + Send {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
@@ -407,11 +408,11 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
-    /// Durably stores `approval`. Returns `false` if the member has too many.
+    /// Durably stores `approval`.
     fn set_approval(
         &self,
         _approval: Approval,
-    ) -> impl Future<Output = Result<bool, ReportError>> + Send {
+    ) -> impl Future<Output = Result<nilhaven_api::ApprovalOutcome, ReportError>> + Send {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 

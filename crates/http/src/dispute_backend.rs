@@ -94,6 +94,14 @@ pub trait DisputeBackend {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
 
+    /// Reads one incoming dispute.
+    fn get_incoming_dispute(
+        &self,
+        _id: IncomingDisputeId,
+    ) -> impl Future<Output = Result<Option<IncomingDispute>, ReportError>> + Send {
+        async { Ok(None) }
+    }
+
     /// Durably records `decision`, and applies it to the dispute's reports.
     fn decide_dispute(
         &self,

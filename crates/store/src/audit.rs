@@ -1,14 +1,36 @@
 //! The store's operations on the audit log and on approvals.
 
-use nilhaven_api::{Approval, AuditEvent, AuditPage, AuditPosition, AuditQuery};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use nilhaven_api::{
+    Approval, ApprovalOutcome, AuditAction, AuditEvent, AuditPage, AuditPosition, AuditQuery,
+};
 
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{Operation, Outcome};
-use crate::recovery::history::HistoryRequirement;
-use crate::storage::approvals::APPROVALS_KEY;
-use crate::storage::audit::{AuditRecord, ReportTag};
+use crate::recovery::history::{HistoryError, HistoryRequirement};
+use crate::storage::audit::{AuditRecord, AuditRequest, ReportTag};
 use crate::store::Store;
 use crate::writer::commit_operation;
+
+static NEXT_REQUEST_ID: LazyLock<AtomicU64> = LazyLock::new(|| rand::random::<u64>().into());
+
+/// Returns [`AuditRequest::precedes_write`] for `action`.
+fn precedes_write(action: AuditAction) -> bool {
+    use AuditAction::*;
+    // A revocation or a withdrawal must take effect while a node is stalled, and has no write copy.
+    !matches!(
+        action,
+        Read | Search
+            | Export
+            | ExportTokens
+            | FlagDetails
+            | IssueBackupKey
+            | RevokeToken
+            | Approve
+    )
+}
 
 /// The key under which the audit log hashes report IDs.
 pub struct AuditKey([u8; 32]);
@@ -26,13 +48,18 @@ impl AuditKey {
 }
 
 impl Store {
-    /// Appends `event` to the audit log, and returns once a majority of the nodes has it durably.
-    /// It needs no other organization, and works in a store that is behind.
+    /// Appends `event` to the audit log. The entry of a write gets the write's copies, and that of a read
+    /// a majority. It needs no other organization. A store that is behind, whose log the real disks would
+    /// replace, refuses the actions that disclose data and that no restore needs.
     pub async fn record_audit_event(
         &self,
         event: AuditEvent,
         key: &AuditKey,
     ) -> Result<(), StoreError> {
+        let is_behind = self.check_history() == Err(HistoryError::Behind);
+        if is_behind && matches!(event.action, AuditAction::Search | AuditAction::FlagDetails) {
+            return Err(HistoryError::Behind.into());
+        }
         let record = AuditRecord {
             node: self.inner.node.number,
             caller: event.caller,
@@ -42,9 +69,16 @@ impl Store {
             report_count: event.report_count,
             report_tags: Vec::from_iter(event.report_ids.iter().map(|id| key.compute_tag(id))),
         };
-        let commit =
-            self.commit_applied_operation(Operation::Audit(record), HistoryRequirement::Any);
-        commit.await.map(drop)
+        let request = AuditRequest {
+            request_id: NEXT_REQUEST_ID.fetch_add(1, Ordering::Relaxed),
+            // If the disks of a store that is behind differ, the write's own error gives the remedy.
+            precedes_write: precedes_write(event.action) && !is_behind,
+            unix_time_ms: None,
+            record,
+        };
+        let operation = Operation::AuditRequest(Box::new(request));
+        (self.commit_unqueued(operation, HistoryRequirement::Any)).await?;
+        Ok(())
     }
 
     /// Returns one page of the audit log. It reflects every entry acknowledged before the call.
@@ -65,10 +99,8 @@ impl Store {
         through: AuditPosition,
     ) -> Result<Option<AuditPosition>, StoreError> {
         let operation = Operation::PruneAudit(through);
-        if !self
-            .commit_applied_operation(operation, HistoryRequirement::Current)
-            .await?
-        {
+        let commit = self.commit_unqueued(operation, HistoryRequirement::Current);
+        if commit.await? != Outcome::Applied(true) {
             return Ok(None);
         }
         let query = AuditQuery {
@@ -79,30 +111,42 @@ impl Store {
             .await
     }
 
-    /// Stores `approval` with the durability of a save, also in a store that is behind, whose restore
-    /// needs approvals. Returns `false` if the member has too many.
-    pub async fn set_approval(&self, approval: Approval) -> Result<bool, StoreError> {
-        self.commit_applied_operation(Operation::SetApproval(approval), HistoryRequirement::Any)
-            .await
+    /// Stores `approval` with the durability of a save. A store that may be old takes it too, since its
+    /// restore needs approvals, but there a withdrawal takes effect and fails. The caller's runtime needs a timer.
+    pub async fn set_approval(&self, approval: Approval) -> Result<ApprovalOutcome, StoreError> {
+        let is_current = self.wait_for_history_check().await.is_ok();
+        let requirement = match is_current {
+            true => HistoryRequirement::Current,
+            false => HistoryRequirement::Any,
+        };
+        let expires_at_ms = approval.grant.expires_at.as_millisecond();
+        let is_withdrawal = match self.inner.node.get_unix_time_ms() {
+            Some(now_ms) => expires_at_ms <= now_ms,
+            None => self.get_time_range().has_reached(expires_at_ms) != Some(false),
+        };
+        match (self.commit_unqueued(Operation::ChangeApproval(approval), requirement)).await? {
+            _ if is_withdrawal && !is_current => Err(StoreError::ProvisionalWithdrawal),
+            Outcome::Approval(outcome) => Ok(outcome),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        }
     }
 
     /// Returns the approvals, some of which may have expired. It reflects every one acknowledged before the call.
+    /// A store that may be old omits those whose withdrawal it may lack. The caller's runtime needs a timer.
     pub async fn list_approvals(&self) -> Result<Vec<Approval>, StoreError> {
-        self.read_records(|state| Ok(state.read_value(APPROVALS_KEY)?.unwrap_or_default()))
+        let is_history_verified = self.check_history_for_read().await.is_ok();
+        self.read_records(move |state| state.read_approvals(is_history_verified))
             .await
     }
 
-    async fn commit_applied_operation(
+    async fn commit_unqueued(
         &self,
         operation: Operation,
         requirement: HistoryRequirement,
-    ) -> Result<bool, StoreError> {
-        let commit = self.run_on_store_thread(move |node| async move {
+    ) -> Result<Outcome, Unavailability> {
+        self.run_on_store_thread(move |node| async move {
             commit_operation(&node, operation, requirement).await
-        });
-        match commit.await? {
-            Outcome::Applied(is_applied) => Ok(is_applied),
-            _ => Err(Unavailability::InvalidMessage.into()),
-        }
+        })
+        .await
     }
 }

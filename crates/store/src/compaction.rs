@@ -14,6 +14,7 @@ use crate::node::Node;
 use crate::raft_types::{Operation, Types};
 use crate::replica::Replica;
 use crate::storage::Failure;
+use crate::storage::machine::AppliedState;
 use crate::write_copies::list_copies;
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,24 +51,33 @@ pub(crate) async fn request_due_compaction(
 pub(crate) async fn run_compactions(node: &Node, replica: &Replica) {
     let failures = metrics::counter!("nilhaven_store_compaction_failures_total");
     let current_key = node.directory.keys.get_current_id();
-    while replica.storage.find_storage_key(current_key) != current_key {
-        match replica.storage.reencrypt_databases().await {
-            Ok(()) => tracing::info!(%current_key, "the store's files use the current storage key"),
-            Err(error) if Failure::from_error(&error) == Failure::Corrupt => {
-                return replica.storage.disk.record_failure(&error);
-            }
-            Err(error) => {
-                failures.increment(1);
-                tracing::error!(%error, "cannot encrypt the store's files under the current storage key; will retry");
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
-        }
-    }
     loop {
-        let machine = &replica.storage.machine;
-        machine
-            .wait_for_state(|current| current.state.is_compaction_requested())
-            .await;
+        // A transfer that began before a rotation installs a state under the former key.
+        if replica.storage.find_storage_key(current_key) != current_key {
+            match replica.storage.reencrypt_databases().await {
+                Ok(()) => {
+                    tracing::info!(%current_key, "the store's files use the current storage key")
+                }
+                Err(error) if Failure::from_error(&error) == Failure::Corrupt => {
+                    return replica.storage.disk.record_failure(&error);
+                }
+                Err(error) => {
+                    failures.increment(1);
+                    tracing::error!(%error, "cannot encrypt the store's files under the current storage key; will retry");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+            }
+            continue;
+        }
+        let has_work = |current: &AppliedState| {
+            current.state.is_compaction_requested()
+                || current.state.get_storage_key() != current_key
+        };
+        let state = replica.storage.machine.wait_for_state(has_work).await;
+        if !state.is_compaction_requested() {
+            continue;
+        }
+        drop(state);
         // Until then the quarantine and the log may be the only copy of something.
         if !node.is_up_to_date() {
             tokio::time::sleep(READY_POLL_INTERVAL).await;
@@ -116,7 +126,8 @@ async fn compact_files(node: &Node, replica: &Replica) -> io::Result<u64> {
     storage.rewrite_log().await?;
     let directory = node.directory.clone();
     replica.snapshots.discard_transfer(node).await?;
-    while !list_copies(node, replica).await?.is_empty() {
+    // The wait for a learner can take an hour, in which the store may have fallen behind.
+    while !list_copies(node, replica).await?.is_empty() || !node.is_up_to_date() {
         tokio::time::sleep(READY_POLL_INTERVAL).await;
     }
     let finish = move || {

@@ -54,15 +54,20 @@ pub enum StoreError {
         "the token is revoked on the running nodes, but their data may be old, and the real volumes would undo that; repeat the request once `store.history` in the status is `current`"
     )]
     ProvisionalRevocation,
+    /// The withdrawal of an approval is in effect, in a store that the real volumes may replace.
+    #[error(
+        "the approval is withdrawn on the running nodes, but their data may be old, and the real volumes would undo that; repeat the request once `store.history` in the status is `current`"
+    )]
+    ProvisionalWithdrawal,
     /// The delta has no room for more staged reports.
     #[error("staging waits for a rebuild of the standby shards")]
     StagingPaused,
     /// A position of a commit is not in the store's history.
     #[error("the store lacks some of the staged reports")]
     StagedBatchesLost,
-    /// The revocation is in effect, except perhaps on a node that is cut off.
+    /// The revocation is in effect, except perhaps on a node that is cut off or on older disks.
     #[error(
-        "the token is revoked on the reachable nodes, but another node of this member may still accept it, because a majority of the aggregators in some committee has not stored the revocation; repeat the request once that node or every committee is reachable"
+        "the token is revoked on the reachable nodes, but another node of this member may still accept it, or older disks may revive it, because a majority of the aggregators in some committee has not stored the revocation; repeat the request once every committee is reachable"
     )]
     UnfencedRevocation,
     /// The new history has started, and nodes of the previous one may not know.

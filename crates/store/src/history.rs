@@ -25,13 +25,13 @@ use crate::report::{
 use crate::storage::schema::Progress;
 use crate::storage::state::State;
 use crate::store::Store;
-use crate::write_copies::list_copies;
+use crate::write_copies::{list_copies, replay_group_copies};
 use crate::writer::{
     BATCH_BYTES, commit_operation, commit_operations, take_batch, wait_for_publication,
 };
 
 const SWEEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a read waits for the history check that follows an accepted loss.
+/// How long a read waits for the fence's lease, and for the history check that follows an accepted loss.
 const RECHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Store {
@@ -65,9 +65,15 @@ impl Store {
     /// Fails if a read may lack acknowledged reports. The caller's runtime needs a timer.
     ///
     /// Without the witness, it passes if this node has held every write since it last had the witness.
+    /// It always needs the fence's lease, because other machines may have replaced this one.
     pub async fn check_history_for_read(&self) -> Result<(), StoreError> {
         let node = &self.inner.node;
-        match node.wait_for_history_check().await {
+        let result = node.wait_for_history_check().await;
+        if matches!(result, Ok(()) | Err(HistoryError::NoWitness)) {
+            (tokio::time::timeout(RECHECK_TIMEOUT, node.history.fence.wait_for_lease()).await)
+                .map_err(|_| HistoryError::UnverifiedRead)?;
+        }
+        match result {
             Ok(()) if node.history.fence.is_check_outdated() => {
                 let recheck = node.history.fence.wait_for_recheck();
                 (tokio::time::timeout(RECHECK_TIMEOUT, recheck).await)
@@ -144,6 +150,8 @@ impl Store {
             return Ok(false);
         }
         if is_behind {
+            self.run_on_store_thread(|node| async move { replay_group_copies(&node).await })
+                .await?;
             self.wait_for_restored_levels().await?;
             self.run_on_store_thread(|node| async move { start_history(&node, founder).await })
                 .await?;
@@ -361,9 +369,10 @@ async fn start_history(node: &Node, generation_founder: u64) -> Result<(), Unava
     // A later history inherits no API tokens.
     commit_known_tokens(node).await?;
     let epoch = node.history.select_replacement_epoch(get_epoch(node)?);
-    let mut operations = vec![Operation::RaiseEpoch(
-        epoch.ok_or(Unavailability::Recovering)?,
-    )];
+    let mut operations = vec![
+        Operation::RaiseEpoch(epoch.ok_or(Unavailability::Recovering)?),
+        Operation::DropInheritedApprovals,
+    ];
     // The service could not export or search the reports during the last sweep.
     operations
         .extend(inspect_progress(node, Progress::uses_service)?.then_some(Operation::RequestSweep));

@@ -4,14 +4,16 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nilhaven_api::{Approval, AuditPosition, LevelChange, ScopeSet, StatisticsRow, TokenError};
+use nilhaven_api::{
+    Approval, ApprovalOutcome, AuditPosition, LevelChange, ScopeSet, StatisticsRow, TokenError,
+};
 use nilhaven_scoring::ScorerSettings;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::api_tokens::table::TokenChange;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
-use crate::storage::audit::AuditRecord;
+use crate::storage::audit::{AuditRecord, AuditRequest};
 use crate::storage::audit_restore::RestoredAuditEntry;
 use crate::storage::disputes::{DisputeChange, DisputeOutcome};
 use crate::storage::machine::StateMachine;
@@ -204,6 +206,11 @@ pub(crate) enum Operation {
         report_id: String,
         checksum: u32,
     },
+    /// Like [`Self::Audit`], which only logs of earlier releases have, but a retry adds no entry.
+    AuditRequest(Box<AuditRequest>),
+    DropInheritedApprovals,
+    /// Like [`Self::SetApproval`], which only logs of earlier releases have, but a delayed grant is refused.
+    ChangeApproval(Approval),
 }
 
 impl Operation {
@@ -219,6 +226,7 @@ impl Operation {
             Self::Dispute(change) => change.estimate_bytes(),
             Self::Audit(record) => record.estimate_bytes(),
             Self::RestoreAuditEntry(entry) => entry.record.estimate_bytes() + 160,
+            Self::AuditRequest(request) => request.record.estimate_bytes(),
             _ => 128,
         }
     }
@@ -240,4 +248,5 @@ pub(crate) enum Outcome {
     ChangeApiToken(Result<ScopeSet, TokenError>),
     Dispute(DisputeOutcome),
     Statistics(SaveOutcome),
+    Approval(ApprovalOutcome),
 }

@@ -28,7 +28,7 @@ use crate::recovery::rules;
 use crate::storage::Storage;
 use crate::storage::expiry::split_by_due_reports;
 use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
-use crate::write_copies::{WriteCopies, create_copy, wait_for_copies};
+use crate::write_copies::{WriteCopies, wait_for_copies};
 use crate::write_policy::{CopyContent, Durability, get_durability};
 
 /// A third of the leader's lease, as `openraft` advises.
@@ -341,8 +341,7 @@ impl Replica {
                 .inspect_progress(|progress| progress.epoch);
             let position = LogPosition::new(epoch, log_id);
             if !needs_only_commit {
-                let create_copy = || create_copy(log_id, &operations, &outcomes);
-                wait_for_copies(node, self, (log_id, is_small), create_copy).await?;
+                wait_for_copies(node, self, (log_id, is_small), (&operations, &outcomes)).await?;
             }
             Ok((position, outcomes))
         };

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt, StorageHelper};
 use tokio::sync::{mpsc, oneshot};
@@ -14,10 +15,11 @@ use crate::compaction::run_compactions;
 use crate::handover::run_fitness_checks;
 use crate::lease::run_lease_renewal;
 use crate::maintenance::run_maintenance;
+use crate::network::messages::Request;
 use crate::node::Node;
-use crate::raft_types::{Entry, Membership, RaftId, Vote, create_log_id};
+use crate::raft_types::{Entry, LogId, Membership, RaftId, Vote, create_log_id};
 use crate::recovery::admission::join_group;
-use crate::recovery::coordinator::{FREEZE_TIMEOUT, create_log_report, probe_nodes};
+use crate::recovery::coordinator::{FREEZE_TIMEOUT, PROBE_TIMEOUT, create_log_report, probe_nodes};
 use crate::recovery::history::run_history_checks;
 use crate::recovery::rules::{self, FrozenReport};
 use crate::replica::Replica;
@@ -71,6 +73,13 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
         reopen_delay = MAX_REOPEN_DELAY.min(reopen_delay * 2);
         last_failure = disk.get_failure();
         failure_count += 1;
+        if let Some(Failure::Inapplicable(log_id)) = last_failure {
+            if has_peer_applied(node, log_id).await {
+                last_failure = Some(Failure::Corrupt);
+            } else {
+                tracing::error!(%log_id, "no other node has applied this log entry either, so the store keeps its data directory");
+            }
+        }
         if last_failure != Some(Failure::Corrupt)
             && failure_count >= search_failure_count
             && has_working_majority(node).await
@@ -94,6 +103,14 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
                 .await;
         }
     }
+}
+
+/// Applying is deterministic, so a defect of the program fails on every node, and must quarantine none.
+async fn has_peer_applied(node: &Node, log_id: LogId) -> bool {
+    let peers = node.links.list_connected_peers().into_iter();
+    let calls =
+        peers.map(|peer| (node.links).call(peer, Request::HasApplied(log_id), PROBE_TIMEOUT));
+    join_all(calls).await.contains(&Ok(true))
 }
 
 /// Returns whether a majority of the group has usable data. Otherwise a read error may have a cause

@@ -2,7 +2,7 @@
 //!
 //! That node cannot append to its log before it has the state. So the leader sends it each committed write,
 //! which it syncs to a file. It deletes the file once its own log has the entry. If the group's history
-//! lacks the entry, both other disks were lost, and the node commits the write again.
+//! lacks the entry, both other disks were lost, and the node commits the write again before a new history starts.
 //!
 //! A larger group needs no copies. They would also be unsafe there: a recovery compares only logs, and
 //! two nodes that lack a write could be its only participants with good disks.
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_ok;
+use nilhaven_api::ApprovalOutcome;
 use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -30,11 +31,14 @@ use crate::replica::Replica;
 use crate::report::SaveOutcome;
 use crate::storage::Failure;
 use crate::storage::disputes::DisputeOutcome;
+use crate::storage::state::State;
 use crate::storage::write_copies::WriteCopy;
-use crate::write_policy::CopyContent;
-use crate::writer::commit_operations;
+use crate::write_policy::{ChangedRows, CopyContent};
+use crate::writer::{BATCH_BYTES, commit_operations};
 
 const GROUP_SIZE: usize = 3;
+/// Bounds the duration of one call of [`remove_copies`].
+const MAX_COPIES_PER_STEP: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -42,6 +46,8 @@ pub(crate) struct WriteCopies {
     /// As leader, the newest entry that is in two logs and has a copy on the third node.
     newest_copied: Mutex<Option<LogId>>,
     additions: Notify,
+    /// Held while copies are replayed and deleted.
+    removal_lock: tokio::sync::Mutex<()>,
 }
 
 impl WriteCopies {
@@ -61,35 +67,45 @@ fn has_succeeded(outcome: Outcome) -> bool {
             outcome,
             DisputeOutcome::Applied | DisputeOutcome::Decided | DisputeOutcome::Duplicate
         ),
+        Outcome::Approval(outcome) => outcome == ApprovalOutcome::Applied,
         Outcome::Applied(is_applied) => is_applied,
         Outcome::ChangeApiToken(result) => result.is_ok(),
         Outcome::Retract(_) | Outcome::RequestSweep { .. } | Outcome::Compact { .. } => true,
     }
 }
 
-/// Keeps the [`CopyContent`] of the operations that have succeeded.
-pub(crate) fn create_copy(
-    log_id: LogId,
-    operations: &[Operation],
-    outcomes: &[Outcome],
-) -> WriteCopy {
-    let select_operation = |(operation, outcome): (&Operation, &Outcome)| {
-        let is_kept = operation.get_policy().copy_content == CopyContent::Operation;
-        (is_kept && has_succeeded(*outcome)).then(|| match operation {
-            Operation::Stage(report) => Operation::Save(report.clone()),
-            _ => operation.clone(),
-        })
-    };
-    WriteCopy {
-        log_id,
-        operations: Arc::new(
-            operations
-                .iter()
-                .zip(outcomes)
-                .filter_map(select_operation)
-                .collect(),
-        ),
+/// Returns the [`CopyContent`] of the operations that have succeeded. `state` has applied them. It blocks.
+pub(crate) fn select_copy_operations(
+    state: &State,
+    (operations, outcomes): (&[Operation], &[Outcome]),
+    unix_time_ms: Option<i64>,
+) -> io::Result<Vec<Operation>> {
+    let mut selected = Vec::new();
+    for (operation, _) in
+        (operations.iter().zip(outcomes)).filter(|(_, outcome)| has_succeeded(**outcome))
+    {
+        let policy = operation.get_policy();
+        match (policy.copy_content, operation) {
+            (CopyContent::Nothing, _) => {}
+            (CopyContent::Operation, Operation::AuditRequest(request)) => {
+                let mut request = request.clone();
+                request.unix_time_ms = request.unix_time_ms.or(unix_time_ms);
+                selected.push(Operation::AuditRequest(request));
+            }
+            (CopyContent::Operation, _) => selected.push(operation.clone()),
+            (
+                CopyContent::Report,
+                Operation::Save(report) | Operation::Stage(report) | Operation::Amend(report),
+            ) => selected.push(Operation::Save(report.clone())),
+            (CopyContent::Report, _) => {
+                if let ChangedRows::Report(report_id) = policy.changed_rows {
+                    let record = state.read_report(report_id.to_owned())?;
+                    selected.extend(record.and_then(|record| record.report.map(Operation::Save)));
+                }
+            }
+        }
     }
+    Ok(selected)
 }
 
 /// The leader's own position is its last synced entry, like a follower's.
@@ -104,7 +120,7 @@ pub(crate) async fn wait_for_copies(
     node: &Node,
     replica: &Replica,
     (log_id, is_small): (LogId, bool),
-    create_copy: impl Fn() -> WriteCopy,
+    write: (&Arc<Vec<Operation>>, &[Outcome]),
 ) -> Result<(), Unavailability> {
     let required = get_required_copy_count(node.group.len());
     // An import must not outrun the transfer: a purge of the log would make that start over.
@@ -113,7 +129,7 @@ pub(crate) async fn wait_for_copies(
     let may_copy = node.group.len() == GROUP_SIZE
         && (is_small || replica.storage.log.get_total_bytes() < max_log_bytes);
     let copy = async {
-        let holder = send_copy(node, replica, log_id, create_copy).await?;
+        let holder = send_copy(node, replica, log_id, write).await?;
         wait_for_logs(replica, log_id, required - 1, Some(holder)).await?;
         let mut newest_copied = replica.write_copies.newest_copied.lock();
         *newest_copied = newest_copied.max(Some(log_id));
@@ -165,7 +181,7 @@ async fn send_copy(
     node: &Node,
     replica: &Replica,
     log_id: LogId,
-    create_copy: impl Fn() -> WriteCopy,
+    (operations, outcomes): (&Arc<Vec<Operation>>, &[Outcome]),
 ) -> Result<u8, Unavailability> {
     let find_runs = |metrics: &RaftMetrics<Types>| {
         let membership = metrics.membership_config.membership();
@@ -185,8 +201,16 @@ async fn send_copy(
     };
     loop {
         let runs = wait_for_metrics(replica, find_runs).await?;
+        let (operations, outcomes) = (operations.clone(), outcomes.to_vec());
+        let state = replica.storage.machine.get_current().state;
+        let unix_time_ms = node.get_unix_time_ms();
+        let select = move || select_copy_operations(&state, (&operations, &outcomes), unix_time_ms);
+        let copy = WriteCopy {
+            log_id,
+            operations: Arc::new(replica.storage.disk.run(select).await?),
+        };
         let calls = runs.into_iter().map(|(target, _)| {
-            let message = Box::new(RaftMessage::KeepCopy(create_copy()));
+            let message = Box::new(RaftMessage::KeepCopy(copy.clone()));
             let call = (node.links).call(
                 target.get_node(),
                 Request::Raft { target, message },
@@ -216,10 +240,15 @@ pub(crate) async fn keep_copy(
 /// Removes this node's copies whenever it is up to date.
 pub(crate) async fn run_copy_removal(node: &Node, replica: &Replica) {
     loop {
-        while !node.is_up_to_date() || remove_copies(node, replica).await.is_err() {
-            sleep(RETRY_INTERVAL).await;
+        let result = match node.is_up_to_date() {
+            true => remove_copies(node, replica, HistoryRequirement::Current).await,
+            false => Err(Unavailability::Recovering),
+        };
+        match result {
+            Ok(true) => {}
+            Ok(false) => replica.write_copies.additions.notified().await,
+            Err(_) => sleep(RETRY_INTERVAL).await,
         }
-        replica.write_copies.additions.notified().await;
     }
 }
 
@@ -230,41 +259,65 @@ pub(crate) async fn list_copies(node: &Node, replica: &Replica) -> io::Result<Ve
         .await
 }
 
-async fn remove_copies(node: &Node, replica: &Replica) -> Result<(), Unavailability> {
-    let (disk, log_ids) = (&replica.storage.disk, list_copies(node, replica).await?);
-    if log_ids.is_empty() {
-        return Ok(());
-    }
-    // The state then has each listed write that is in the group's history.
-    crate::lease::read_current_state(node, replica, true).await?;
-    let mut is_applied = Vec::new();
-    for &log_id in &log_ids {
-        is_applied.push(replica.has_applied_entry(log_id).await?);
-    }
-    replica.storage.sync_state().await?;
-    for (log_id, is_applied) in log_ids.into_iter().zip(is_applied) {
-        if !is_applied {
-            commit_lost_write(node, log_id).await?;
+/// Has every node of a store that is behind commit its copies, so that the new history starts with them.
+pub(crate) async fn replay_group_copies(node: &Node) -> Result<(), Unavailability> {
+    if node.group.len() == GROUP_SIZE {
+        for &peer in &node.group {
+            let timeout = 2 * node.get_request_timeout();
+            while (node.links.call(peer, Request::ReplayCopies, timeout)).await? {}
         }
-        let directory = node.directory.clone();
-        disk.run(move || directory.delete_copy(log_id)).await?;
     }
     Ok(())
 }
 
-async fn commit_lost_write(node: &Node, log_id: LogId) -> Result<(), Unavailability> {
+/// Deletes some of the oldest copies, after it has committed those that the history lacks.
+/// Returns whether there were any.
+pub(crate) async fn remove_copies(
+    node: &Node,
+    replica: &Replica,
+    requirement: HistoryRequirement,
+) -> Result<bool, Unavailability> {
+    let _exclusive = replica.write_copies.removal_lock.lock().await;
+    let log_ids = list_copies(node, replica).await?;
+    if log_ids.is_empty() {
+        return Ok(false);
+    }
+    // The state then has each listed write that is in the group's history.
+    crate::lease::read_current_state(node, replica, true).await?;
+    let (mut removable_ids, mut operations, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    for log_id in log_ids.into_iter().take(MAX_COPIES_PER_STEP) {
+        if !replica.has_applied_entry(log_id).await? {
+            let lost = read_lost_write(node, log_id).await?;
+            byte_count += lost.iter().map(Operation::estimate_bytes).sum::<usize>();
+            operations.extend(lost);
+        }
+        removable_ids.push(log_id);
+        if byte_count >= BATCH_BYTES {
+            break;
+        }
+    }
+    if !operations.is_empty() {
+        let operation_count = operations.len();
+        tracing::warn!(
+            operation_count,
+            "committing writes again that the store's history lacks"
+        );
+        commit_operations(node, operations, requirement).await?;
+    }
+    replica.storage.sync_state().await?;
     let directory = node.directory.clone();
-    let result = spawn_blocking(move || directory.read_copy(log_id)).await;
-    let operations = match result.map_err(io::Error::from).flatten() {
+    let delete = move || directory.delete_copies(&removable_ids);
+    replica.storage.disk.run(delete).await?;
+    Ok(true)
+}
+
+async fn read_lost_write(node: &Node, log_id: LogId) -> io::Result<Vec<Operation>> {
+    let directory = node.directory.clone();
+    match spawn_blocking(move || directory.read_copy(log_id)).await? {
         Err(error) if Failure::from_error(&error) == Failure::Corrupt => {
             tracing::error!(%error, %log_id, "discarding a write copy that is incomplete or corrupt");
-            return Ok(());
+            Ok(Vec::new())
         }
-        result => result?,
-    };
-    if !operations.is_empty() {
-        tracing::warn!(%log_id, "committing a write again that the store's history lacks");
-        commit_operations(node, operations, HistoryRequirement::Current).await?;
+        result => result,
     }
-    Ok(())
 }

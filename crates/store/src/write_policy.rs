@@ -25,6 +25,8 @@ pub(crate) enum CopyContent {
     Nothing,
     /// The operation, which is safe to repeat in a later history.
     Operation,
+    /// A save of the resulting report, because a later history may lack the revision that it changed.
+    Report,
 }
 
 /// The rows that an operation can change, of those that a backup has.
@@ -55,19 +57,17 @@ impl Operation {
         let (durability, copy_content, changed_rows) = match self {
             Self::Save(report) | Self::Amend(report) => {
                 let rows = Rows::Report(&report.content.report_id);
-                (Witnessed, Copy::Operation, rows)
+                (Witnessed, Copy::Report, rows)
             }
             // Its commit has the witness.
             Self::Stage(report) => {
                 let rows = Rows::Report(&report.content.report_id);
-                (Replicated, Copy::Operation, rows)
+                (Replicated, Copy::Report, rows)
             }
             Self::Retract { report_id } | Self::Purge { report_id, .. } => {
                 (Witnessed, Copy::Operation, Rows::Report(report_id))
             }
-            Self::ChangeLevel(change) => {
-                (Witnessed, Copy::Operation, Rows::Report(&change.report_id))
-            }
+            Self::ChangeLevel(change) => (Witnessed, Copy::Report, Rows::Report(&change.report_id)),
             Self::Dispute(change) => match &**change {
                 DisputeChange::Open(_)
                 | DisputeChange::Close(_)
@@ -95,10 +95,17 @@ impl Operation {
                     (Replicated, Copy::Operation, Rows::Statistics(row))
                 }
             },
-            // Reads must outlast a missing node. The entry of a write precedes it in the log.
-            Self::Audit(_) => (Committed, Copy::Nothing, Rows::AuditLog),
+            // The write follows it in the log, and has the witness.
+            Self::AuditRequest(request) if request.precedes_write => {
+                (Replicated, Copy::Operation, Rows::AuditLog)
+            }
+            // Reads must outlast a missing node.
+            Self::AuditRequest(_) | Self::Audit(_) => (Committed, Copy::Nothing, Rows::AuditLog),
             Self::PruneAudit(_) => (Witnessed, Copy::Nothing, Rows::AuditLog),
-            Self::SetApproval(_) => (Replicated, Copy::Nothing, Rows::Nothing),
+            // A later history inherits no approval, so it needs no copy.
+            Self::ChangeApproval(_) | Self::SetApproval(_) => {
+                (Witnessed, Copy::Nothing, Rows::Nothing)
+            }
             // No other organization may prevent a revocation. `api_tokens` adds the fence and the witness.
             Self::ChangeApiToken(_) => (Replicated, Copy::Nothing, Rows::ApiTokens),
             Self::RestoreServiceLevel { .. } => (Replicated, Copy::Nothing, Rows::ServiceLevels),
@@ -108,6 +115,7 @@ impl Operation {
             }
             Self::Barrier => (Witnessed, Copy::Nothing, Rows::Nothing),
             Self::RaiseEpoch(_)
+            | Self::DropInheritedApprovals
             | Self::RequestSweep
             | Self::Compact
             | Self::CommitStaged { .. } => (Replicated, Copy::Nothing, Rows::Nothing),

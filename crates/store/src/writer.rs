@@ -229,8 +229,8 @@ impl Write {
 /// state. Returns the position of the last log entry and an outcome for each operation.
 ///
 /// Every write of a client passes here. It succeeds only if the entry is in the history of one run
-/// of this node, and that history meets the requirement. A store that is behind has no witness, so its
-/// writes get theirs with [`crate::Store::accept_loss`].
+/// of this node, and that history meets the requirement. A store that is not current publishes no
+/// witness, so its writes get theirs later, as with [`crate::Store::accept_loss`].
 async fn commit_write(
     node: &Node,
     write: Write,
@@ -239,23 +239,23 @@ async fn commit_write(
     let attempt = |replica: Arc<Replica>| {
         let request = Request::Write(operations.clone());
         async move {
-            let is_behind = requirement.check_run(node, &replica)? == Err(HistoryError::Behind);
+            let is_current = requirement.check_run(node, &replica)?.is_ok();
             let expected_leader = replica.get_leader_id().map(u64::from);
             let (position, outcomes): (LogPosition, Vec<Outcome>) = replica
                 .call_leader(|leader| node.links.call(leader, request, node.get_request_timeout()))
                 .await?;
             // The leader's node may have restarted, and lead another history under another ID.
             (Some(position.leader) == expected_leader)
-                .then_some((position, outcomes, is_behind))
+                .then_some((position, outcomes, is_current))
                 .ok_or(Unavailability::NoLeader)
         }
     };
-    let (position, outcomes, is_behind) = node.retry_until(write.deadline, attempt).await?;
+    let (position, outcomes, is_current) = node.retry_until(write.deadline, attempt).await?;
     if outcomes.len() != operations.len() {
         return Err(Unavailability::InvalidMessage);
     }
     drop(write.in_flight);
-    if get_durability(operations) == Durability::Witnessed && !is_behind {
+    if get_durability(operations) == Durability::Witnessed && is_current {
         pass_gate(node, position, write.is_import).await?;
     }
     Ok((position, outcomes))

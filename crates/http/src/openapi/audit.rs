@@ -34,6 +34,7 @@ pub(super) fn build_paths() -> Value {
             "Only entries that concern this report.",
             json!({"type": "string", "minLength": 1, "maxLength": MAX_ID_CHARACTERS})
         ),
+        super::paths::describe_unverified_parameter(),
     ]);
     let list = Operation::new("listAuditEntries", "Read the member's audit log")
         .with_scope(Scope::Audit)

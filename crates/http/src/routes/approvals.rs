@@ -2,8 +2,8 @@
 
 use nilhaven_api::limits::{MAX_APPROVALS, MAX_BODY_BYTES, MAX_TOKEN_NAME_BYTES};
 use nilhaven_api::{
-    Approval, ApprovalAction, ApprovalList, ApprovalRequest, AuditAction, FieldError, HashedToken,
-    ProblemCode, Scope, parse_token_name,
+    Approval, ApprovalAction, ApprovalList, ApprovalOutcome, ApprovalRequest, AuditAction,
+    FieldError, HashedToken, ProblemCode, Scope, parse_token_name,
 };
 
 use super::authorization::{GuardedBody, Requester};
@@ -119,11 +119,17 @@ pub(super) async fn set_approval(
         grant,
         approver: caller.name.to_string(),
     };
-    if !backend.set_approval(approval.clone()).await? {
-        let cause = format!("the member has {MAX_APPROVALS} approvals; withdraw one first");
-        return Err(FieldError::new("expires_at", cause).into());
-    }
-    Ok(create_json_response(&approval))
+    let cause = match backend.set_approval(approval.clone()).await? {
+        ApprovalOutcome::Applied => return Ok(create_json_response(&approval)),
+        ApprovalOutcome::LimitReached => {
+            format!("the member has {MAX_APPROVALS} approvals; withdraw one first")
+        }
+        ApprovalOutcome::Replaced => {
+            "the same grant has been withdrawn or replaced; to grant it again, use another time"
+                .into()
+        }
+    };
+    Err(FieldError::new("expires_at", cause).into())
 }
 
 pub(super) async fn list_approvals(

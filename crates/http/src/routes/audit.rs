@@ -12,6 +12,7 @@ use nilhaven_api::{
 
 use super::authorization::{GuardedBody, Requester};
 use super::reason::contains_identifier;
+use super::reports::parse_flag;
 use super::{parse_integer, parse_parameters};
 use crate::MemberBackend;
 use crate::json::parse_json;
@@ -80,8 +81,8 @@ pub(super) async fn list_entries(
     backend: &impl MemberBackend,
     uri: &Uri,
 ) -> Result<Response, Rejection> {
-    let [after, limit, caller, report_id] =
-        parse_parameters(uri, ["after", "limit", "caller", "report_id"])?;
+    let [after, limit, caller, report_id, _] =
+        parse_parameters(uri, ["after", "limit", "caller", "report_id", "unverified"])?;
     report_id.as_deref().map(validate_report_id).transpose()?;
     let limit = parse_integer("limit", limit, 1..=MAX_PAGE_AUDIT_ENTRIES as u64)?;
     let query = AuditQuery {
@@ -90,7 +91,8 @@ pub(super) async fn list_entries(
         caller,
         report_id,
     };
-    Ok(create_json_response(&backend.read_audit_page(query).await?))
+    let page = backend.read_audit_page(query, parse_flag(uri, "unverified")?);
+    Ok(create_json_response(&page.await?))
 }
 
 pub(super) async fn prune_entries(

@@ -151,21 +151,27 @@ async fn decide_dispute<B: MemberBackend>(
     let id = parse_incoming_id("id", segment)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id = segment, decision = decision.as_str(), "dispute decision requested");
     let detail = format!("{segment} {}", decision.as_str());
-    let entry = caller
-        .audit(AuditAction::DecideDispute)
-        .with_detail(&detail);
-    entry.record(backend).await?;
+    let record_entry = |report_ids: Vec<&String>| {
+        let entry = caller.audit(AuditAction::DecideDispute);
+        (entry.with_reports(report_ids).with_detail(&detail)).record(backend)
+    };
+    let named_ids = match backend.get_incoming_dispute(id).await? {
+        Some(dispute) if dispute.decision >= Some(decision) => dispute.report_ids,
+        Some(dispute) => [dispute.report_ids, dispute.later_report_ids].concat(),
+        None => Vec::new(),
+    };
+    record_entry(named_ids.iter().collect()).await?;
     let conflict = FieldError::new(
         "decision",
         "the dispute has a later decision, in the order suspend, uphold, retract",
     );
     let dispute = (backend.decide_dispute(id, decision).await)
         .map_err(|error| convert_error(error, conflict.with_code(ProblemCode::DecisionConflict)))?;
-    // Only the result says which reports the decision concerns.
-    let entry = caller
-        .audit(AuditAction::DecideDispute)
-        .with_reports(&dispute.report_ids);
-    entry.with_detail(detail).record(backend).await?;
+    // A report that was saved meanwhile may have joined the dispute.
+    let new_ids = Vec::from_iter((dispute.report_ids.iter()).filter(|id| !named_ids.contains(id)));
+    if !new_ids.is_empty() {
+        record_entry(new_ids).await?;
+    }
     Ok(create_json_response(&dispute))
 }
 

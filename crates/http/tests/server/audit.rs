@@ -116,3 +116,12 @@ async fn request_without_an_entry_gets_503_and_has_no_effect() {
         200
     );
 }
+
+#[tokio::test]
+async fn decision_is_recorded_with_its_reports_before_it_is_made() {
+    let node = TestNode::start_member().await;
+    let route = "PUT /v1/incoming-disputes/abababababababababababababababababababab/decision";
+    let response = (node.send_request(route, json!({"decision": "retract"}))).await;
+    assert_eq!(response.status, 503);
+    assert_eq!(node.backend.audit_events.lock()[0].report_ids, ["case-1"]);
+}

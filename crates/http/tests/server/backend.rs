@@ -122,7 +122,19 @@ impl NodeBackend for MockBackend {
     }
 }
 
-impl nilhaven_http::DisputeBackend for MockBackend {}
+/// Every incoming dispute exists, and every decision fails.
+impl nilhaven_http::DisputeBackend for MockBackend {
+    async fn get_incoming_dispute(
+        &self,
+        id: nilhaven_http::IncomingDisputeId,
+    ) -> Result<Option<nilhaven_api::IncomingDispute>, ReportError> {
+        let dispute = serde_json::json!({
+            "id": hex::encode(id), "report_ids": ["case-1"], "report_count": 1, "later_report_ids": [],
+            "received_at": "2025-01-05T09:30:00Z", "review_ends_at": "2025-01-06T09:30:00Z",
+        });
+        Ok(Some(serde_json::from_value(dispute).unwrap()))
+    }
+}
 
 impl nilhaven_http::StatisticsBackend for MockBackend {}
 

@@ -122,6 +122,8 @@ fn member_on_empty_disks_stays_covered_and_its_real_directories_win() {
         ("POST", "/v1/compactions", "{}"),
         ("GET", "/v1/reports/case-1", ""),
         ("GET", "/v1/reports", ""),
+        ("GET", "/v1/audit", ""),
+        ("GET", "/v1/audit?unverified=true", ""),
     ] {
         let response = cluster.send(NODES[1], method, path, body);
         assert!(
@@ -178,7 +180,7 @@ fn member_on_snapshots_of_the_same_term_counts_only_after_it_accepts_the_loss() 
 }
 
 #[test]
-fn without_aggregators_only_a_store_that_is_known_to_be_current_is_exported() {
+fn without_aggregators_a_store_is_exported_only_as_unverified() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     let node = NODES[0];
     cluster.save_report(node, "case-1", &["kept"]);
@@ -195,7 +197,9 @@ fn without_aggregators_only_a_store_that_is_known_to_be_current_is_exported() {
         });
     };
     restart_node();
-    let output = run_command(&cluster, &["export"]).unwrap();
+    // The disk is intact, but other machines may have replaced this one.
+    assert_eq!(cluster.send(node, "GET", "/v1/reports", "").status, 503);
+    let output = run_command(&cluster, &["export", "--unverified"]).unwrap();
     assert!(output.contains("case-2"), "{output}");
 
     replace_directories(&cluster);

@@ -68,7 +68,8 @@ fn save_dated_report(cluster: &TestCluster, report_id: &str, field: &str, offset
 }
 
 fn get_report_state(cluster: &TestCluster, report_id: &str) -> Value {
-    let path = format!("/v1/reports/{report_id}");
+    // Some tests read while no aggregator is reachable.
+    let path = format!("/v1/reports/{report_id}?unverified=true");
     cluster.send_until_available(NODE, "GET", &path, "").json["state"].take()
 }
 

@@ -578,7 +578,12 @@ impl MemberBackend for Node {
         (self.store.record_audit_event(event, &key).await).map_err(convert_read_error)
     }
 
-    async fn read_audit_page(&self, query: AuditQuery) -> Result<AuditPage, Unavailable> {
+    async fn read_audit_page(
+        &self,
+        query: AuditQuery,
+        allows_unverified: bool,
+    ) -> Result<AuditPage, Unavailable> {
+        self.check_history_for_read(allows_unverified).await?;
         let key = AuditKey::derive(&self.get_member_secret());
         (self.store.read_audit_page(query, &key).await).map_err(convert_read_error)
     }
@@ -591,7 +596,10 @@ impl MemberBackend for Node {
         (self.store.prune_audit_log(through).await).map_err(convert_write_error)
     }
 
-    async fn set_approval(&self, approval: nilhaven_api::Approval) -> Result<bool, ReportError> {
+    async fn set_approval(
+        &self,
+        approval: nilhaven_api::Approval,
+    ) -> Result<nilhaven_api::ApprovalOutcome, ReportError> {
         (self.store.set_approval(approval).await).map_err(convert_write_error)
     }
 

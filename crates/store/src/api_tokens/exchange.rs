@@ -158,7 +158,7 @@ pub(crate) async fn commit_known_tokens(node: &Node) -> Result<(), Unavailabilit
 /// Waits until the committed revocation of `name` is in effect on as many nodes as have logged it.
 /// A follower that has only logged it would not apply it without a leader.
 ///
-/// Returns whether no node can miss it: each one has applied it, or the fence has stored its tag.
+/// Returns whether the fence has stored its tag, so that no node can miss it and no older disk undo it.
 pub(super) async fn wait_for_revocation(
     node: &Node,
     name: TokenName,
@@ -178,9 +178,7 @@ pub(super) async fn wait_for_revocation(
     // The witness shows a group on older volumes that it is behind.
     let stored = future::join(wait_for_tag, wait_for_publication(node));
     let _ = tokio::time::timeout(AGGREGATOR_TIMEOUT, stored).await;
-    Ok(store_revocation_tags(node, name)
-        || get_required_copy_count(node.group.len()) == node.group.len()
-        || count_revoking_nodes(node, name).await == node.group.len())
+    Ok(store_revocation_tags(node, name))
 }
 
 /// Returns the number of nodes that have applied the revocation of `name`, or 0 if this node has not.

@@ -117,7 +117,7 @@ impl Store {
     }
 
     /// Revokes a token permanently, with the durability of a save. It waits for no other member.
-    /// In a store that may be old, or if another node may miss it, it takes effect and fails.
+    /// In a store that may be old, or until the fence has its tag, it takes effect and fails.
     /// The caller's runtime needs a timer.
     pub async fn revoke_api_token(
         &self,

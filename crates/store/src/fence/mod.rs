@@ -67,6 +67,10 @@ impl Fence {
         poll_until(|| self.lease_end_ms.load(Ordering::Acquire) > 0).await;
     }
 
+    pub(crate) async fn wait_for_lease(&self) {
+        poll_until(|| self.has_lease()).await;
+    }
+
     pub(crate) async fn wait_for_recheck(&self) {
         poll_until(|| !self.is_check_outdated()).await;
     }

@@ -99,6 +99,10 @@ pub(crate) enum Request {
     EquivalentsMarker,
     /// Reads the snapshot that the receiver has offered to the sender. The response is an `Option<Chunk>`.
     ReadSnapshot { transfer_id: u64, cursor: Cursor },
+    /// Asks a node that is behind to commit some of its write copies. The response is whether it had any.
+    ReplayCopies,
+    /// The response is whether the receiver has applied this entry.
+    HasApplied(LogId),
 }
 
 #[derive(Serialize, Deserialize)]

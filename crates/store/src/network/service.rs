@@ -13,11 +13,12 @@ use crate::error::Unavailability;
 use crate::handover::{Fitness, defer_election_if_unfit};
 use crate::link_report::LinkReport;
 use crate::node::Node;
+use crate::recovery::history::HistoryRequirement;
 use crate::recovery::{admission, coordinator};
 use crate::replica::Replica;
 use crate::rescoring::instance::call_instance;
 use crate::supervisor::Control;
-use crate::write_copies::keep_copy;
+use crate::write_copies::{keep_copy, remove_copies};
 
 const MAX_CONCURRENT_REQUESTS: usize = 1024;
 
@@ -102,6 +103,12 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
                 cursor,
             );
             encode_reply(read.await)
+        }
+        Request::ReplayCopies => encode_reply(
+            remove_copies(node, &*node.get_replica()?, HistoryRequirement::Behind).await,
+        ),
+        Request::HasApplied(log_id) => {
+            encode_reply(node.get_replica()?.has_applied_entry(log_id).await)
         }
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {

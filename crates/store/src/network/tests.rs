@@ -19,6 +19,7 @@ use crate::raft_types::{
 use crate::recovery::admission::JoinOutcome;
 use crate::recovery::rules::{Attestation, FrozenReport, LogReport, NodeReport};
 use crate::report::{RetractOutcome, SaveOutcome};
+use crate::storage::audit::{AuditRecord, AuditRequest};
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::snapshot::{Cursor, SnapshotOffer};
 use crate::storage::write_copies::WriteCopy;
@@ -61,6 +62,21 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
             expires_at_ms: 7,
         },
         Operation::Barrier,
+        Operation::AuditRequest(Box::new(AuditRequest {
+            request_id: 5,
+            precedes_write: true,
+            unix_time_ms: Some(6),
+            record: AuditRecord {
+                node: 1,
+                caller: "a".to_owned(),
+                action: "save".to_owned(),
+                detail: None,
+                reason: None,
+                report_count: 1,
+                report_tags: vec![[2; 8]],
+            },
+        })),
+        Operation::DropInheritedApprovals,
     ];
     let membership = Membership::new_with_defaults(vec![[raft_id].into()], []);
     let meta = SnapshotMeta {
@@ -127,6 +143,8 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
                 raft_id,
                 founder: raft_id,
             },
+            Request::ReplayCopies,
+            Request::HasApplied(log_id),
         ]);
     let log = LogReport {
         node: 2,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::coordinator::PROBE_TIMEOUT;
-use super::history::{HistoryError, handle_refusal, is_log_tail_expendable};
+use super::history::{HistoryError, handle_refusal, is_log_tail_expendable, read_identity};
 use super::rules::{self, NodeReport};
 use crate::codec::create_corruption_error;
 use crate::error::Unavailability;
@@ -98,16 +98,16 @@ pub(crate) async fn join_group(node: &Node, replica: &Replica) {
 
 /// Fails the storage as corrupt, so that the supervisor moves it to quarantine.
 async fn discard_diverged_state(node: &Node, replica: &Replica) -> io::Result<()> {
-    let (directory, was_behind) = (node.directory.clone(), node.history.was_behind());
-    let current = replica.storage.machine.get_current();
-    let is_log_applied = replica.storage.log.get_last_log_id() <= current.progress.applied;
+    let divergence = if !replica.storage.has_content().await? {
+        Divergence::Empty
+    } else if node.history.was_behind() {
+        Divergence::Behind(read_identity(replica).await?)
+    } else {
+        Divergence::Unknown
+    };
+    let directory = node.directory.clone();
     let discard = move || {
-        let is_empty = is_log_applied && current.state.read_reports(None, 1, 0)?.is_empty();
-        directory.record_divergence(match (is_empty, was_behind) {
-            (true, _) => Divergence::Empty,
-            (false, true) => Divergence::Behind,
-            (false, false) => Divergence::Unknown,
-        })?;
+        directory.record_divergence(divergence)?;
         Err(create_corruption_error(
             "the applied state is not part of the group's history",
         ))

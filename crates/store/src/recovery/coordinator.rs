@@ -19,7 +19,7 @@ use crate::replica::Replica;
 use crate::storage::Storage;
 use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
 
-pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Covers the three syncs of a freeze on a slow disk, and two that precede them.
 const STEP_TIMEOUT: Duration = MAX_EXPECTED_WRITE_DURATION.saturating_mul(5);
 /// A frozen node starts its next run after this long without a message from a coordinator.

@@ -578,7 +578,7 @@ async fn wait_until_satisfied(
     Ok(identity)
 }
 
-async fn read_identity(replica: &Replica) -> io::Result<HistoryIdentity> {
+pub(super) async fn read_identity(replica: &Replica) -> io::Result<HistoryIdentity> {
     let current = replica.storage.machine.get_current();
     let read = move || HistoryIdentity::read(&current);
     replica.storage.disk.run(read).await

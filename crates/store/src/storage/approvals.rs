@@ -2,30 +2,121 @@
 
 use std::io;
 
-use nilhaven_api::Approval;
 use nilhaven_api::limits::MAX_APPROVALS;
+use nilhaven_api::{Approval, ApprovalOutcome, ApprovalRequest};
+use serde::{Deserialize, Serialize};
 
+use super::schema::{PROGRESS_KEY, Progress};
+use super::state::State;
 use super::transaction::Transaction;
-use crate::codec::encode;
+use crate::codec::{deserialize_appended, encode};
+use crate::recovery::rules::get_generation;
 
-pub(crate) const APPROVALS_KEY: &[u8] = b"k";
+const APPROVALS_KEY: &[u8] = b"k";
+/// A delayed attempt of a grant is refused until this many later grants have been replaced.
+const MAX_REPLACED_GRANTS: usize = 256;
+
+#[derive(Default, Serialize, Deserialize)]
+struct ApprovalRow {
+    approvals: Vec<Approval>,
+    /// The generation of the last change, and the approvals that were granted in it. A generation
+    /// loses no committed entry, so even a store with old disks has each withdrawal of these.
+    #[serde(deserialize_with = "deserialize_appended")]
+    recent: (u32, Vec<ApprovalRequest>),
+    /// Oldest first.
+    #[serde(deserialize_with = "deserialize_appended")]
+    replaced_grants: Vec<ApprovalRequest>,
+}
+
+impl ApprovalRow {
+    fn drop_inherited(&mut self, generation: u32) {
+        let (recent_generation, grants) = &self.recent;
+        (self.approvals).retain(|approval| {
+            *recent_generation == generation && grants.contains(&approval.grant)
+        });
+    }
+}
+
+fn get_applied_generation(progress: &Progress) -> u32 {
+    get_generation(progress.get_position().term)
+}
 
 impl Transaction<'_> {
-    /// Replaces the approval with the same subject, and drops the expired ones. Returns `false` if too many remain.
-    pub(super) fn set_approval(&mut self, approval: &Approval) -> io::Result<bool> {
-        let mut approvals: Vec<Approval> = self.read_value(APPROVALS_KEY)?.unwrap_or_default();
+    /// Replaces the approval with the same subject, and drops the expired ones.
+    pub(super) fn set_approval(
+        &mut self,
+        approval: &Approval,
+        records_replacement: bool,
+    ) -> io::Result<ApprovalOutcome> {
+        let mut row: ApprovalRow = self.read_value(APPROVALS_KEY)?.unwrap_or_default();
         let grant = &approval.grant;
-        approvals.retain(|other| {
-            !(other.grant).has_subject(&grant.caller, grant.action, grant.token_name.as_deref())
+        let is_unexpired =
+            |grant: &ApprovalRequest| Some(grant.expires_at.as_millisecond()) > self.unix_time_ms;
+        let index = row.approvals.iter().position(|other| {
+            (other.grant).has_subject(&grant.caller, grant.action, grant.token_name.as_deref())
         });
-        approvals.push(approval.clone());
-        if let Some(now_ms) = self.unix_time_ms {
-            approvals.retain(|approval| approval.grant.expires_at.as_millisecond() > now_ms);
+        let previous = index.map(|index| row.approvals.remove(index).grant);
+        let is_extension = is_unexpired(grant)
+            && previous.as_ref().map(|previous| previous.expires_at) < Some(grant.expires_at);
+        if is_extension && row.replaced_grants.contains(grant) {
+            return Ok(ApprovalOutcome::Replaced);
         }
-        let has_space = approvals.len() <= MAX_APPROVALS;
-        if has_space {
-            (self.pending_rows).insert(APPROVALS_KEY.to_vec(), Some(encode(&approvals)));
+        (row.replaced_grants)
+            .extend(previous.filter(|previous| records_replacement && previous != grant));
+        row.replaced_grants.retain(is_unexpired);
+        let excess_count = (row.replaced_grants.len()).saturating_sub(MAX_REPLACED_GRANTS);
+        row.replaced_grants.drain(..excess_count);
+
+        let generation = get_applied_generation(&self.progress);
+        if row.recent.0 != generation {
+            row.recent = (generation, Vec::new());
         }
-        Ok(has_space)
+        (row.approvals).retain(|other| is_unexpired(&other.grant));
+        (row.recent.1).retain(|recent| row.approvals.iter().any(|other| other.grant == *recent));
+        if is_unexpired(grant) {
+            row.approvals.push(approval.clone());
+            row.recent.1.push(grant.clone());
+        }
+        if row.approvals.len() > MAX_APPROVALS {
+            return Ok(ApprovalOutcome::LimitReached);
+        }
+        (self.pending_rows).insert(APPROVALS_KEY.to_vec(), Some(encode(&row)));
+        Ok(ApprovalOutcome::Applied)
+    }
+
+    /// Drops the approvals of earlier generations, whose withdrawals old disks may lack.
+    pub(super) fn drop_inherited_approvals(&mut self) -> io::Result<()> {
+        if let Some(mut row) = self.read_value::<ApprovalRow>(APPROVALS_KEY)? {
+            row.drop_inherited(get_applied_generation(&self.progress));
+            (self.pending_rows).insert(APPROVALS_KEY.to_vec(), Some(encode(&row)));
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    /// Returns the approvals. Unless `is_history_verified`, those of earlier generations are omitted.
+    pub(crate) fn read_approvals(&self, is_history_verified: bool) -> io::Result<Vec<Approval>> {
+        let mut row: ApprovalRow = self.read_value(APPROVALS_KEY)?.unwrap_or_default();
+        if !is_history_verified {
+            let progress = self.read_value(PROGRESS_KEY)?.unwrap_or_default();
+            row.drop_inherited(get_applied_generation(&progress));
+        }
+        Ok(row.approvals)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::decode;
+
+    #[test]
+    fn row_of_release_0_6_0_decodes_with_inherited_approvals() {
+        let bytes = b"\x01\x01a\x02\x01\x01t\x141970-01-01T00:00:07Z\x01b";
+        let mut row: ApprovalRow = decode(bytes).unwrap();
+        assert_eq!(row.approvals, decode::<Vec<Approval>>(bytes).unwrap());
+        row.drop_inherited(0);
+        assert_eq!(row.approvals, []);
     }
 }

@@ -12,6 +12,7 @@ use super::transaction::Transaction;
 use crate::codec::{create_corruption_error, deserialize_appended, encode};
 
 const BOUNDS_KEY: &[u8] = b"j";
+const REQUEST_PREFIX: &[u8] = b"jq";
 /// Bounds the duration of one transaction.
 const MAX_PRUNED_ENTRIES: u64 = 10_000;
 /// A page ends once it has read about this much, whether or not the entries match.
@@ -37,6 +38,18 @@ impl AuditRecord {
         let texts = self.detail.iter().chain(&self.reason);
         128 + texts.map(String::len).sum::<usize>() + size_of_val(&*self.report_tags)
     }
+}
+
+/// A request to append one entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AuditRequest {
+    /// Each process of `record.node` counts up from a random number.
+    pub request_id: u64,
+    /// Whether the entry precedes a write that [write copies](crate::write_copies) keep.
+    pub precedes_write: bool,
+    /// Only a write copy has it. Otherwise the entry gets the time of its command.
+    pub unix_time_ms: Option<i64>,
+    pub record: AuditRecord,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +94,21 @@ pub(super) fn create_entry_key(sequence: u64) -> Vec<u8> {
 }
 
 impl Transaction<'_> {
+    /// Appends the entry, unless `request` is among the last 65,536 of its node.
+    pub(super) fn apply_audit_request(&mut self, request: &AuditRequest) -> io::Result<()> {
+        let slot = (request.request_id as u16).to_be_bytes();
+        let key = [REQUEST_PREFIX, &[request.record.node], &slot].concat();
+        if self.read_value(&key)? == Some(request.request_id) {
+            return Ok(());
+        }
+        (self.pending_rows).insert(key, Some(encode(&request.request_id)));
+        self.append_audit_row(
+            &request.record,
+            request.unix_time_ms.or(self.unix_time_ms),
+            None,
+        )
+    }
+
     pub(super) fn append_audit_entry(&mut self, record: &AuditRecord) -> io::Result<()> {
         self.append_audit_row(record, self.unix_time_ms, None)
     }

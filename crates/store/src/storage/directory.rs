@@ -257,5 +257,31 @@ pub(super) fn create_private_directory(path: &Path) -> io::Result<()> {
 }
 
 pub(super) fn sync_path(path: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    sync_faults::record_sync(path)?;
     File::open(path)?.sync_all()
+}
+
+/// Observes and fails the calls of [`sync_path`] on a test's own thread.
+#[cfg(test)]
+pub(super) mod sync_faults {
+    use std::cell::{Cell, RefCell};
+
+    use super::*;
+
+    thread_local! {
+        /// The number of syncs that succeed before all fail.
+        pub static SYNC_BUDGET: Cell<Option<usize>> = const { Cell::new(None) };
+        pub static SYNCED_PATHS: RefCell<Vec<PathBuf>> = const { RefCell::new(Vec::new()) };
+    }
+
+    pub(super) fn record_sync(path: &Path) -> io::Result<()> {
+        if let Some(budget) = SYNC_BUDGET.get() {
+            SYNC_BUDGET.set(Some(
+                budget.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?,
+            ));
+        }
+        SYNCED_PATHS.with_borrow_mut(|paths| paths.push(path.to_owned()));
+        Ok(())
+    }
 }

@@ -8,7 +8,7 @@ use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
 
-use super::directory::create_private_directory;
+use super::directory::{create_private_directory, sync_path};
 use super::engine_check::verify_database;
 use crate::codec::create_corruption_error;
 
@@ -111,9 +111,10 @@ pub(super) fn create_keyspace(database: &Database, name: &str) -> io::Result<Key
             .filter_block_pinning_policy(PinningPolicy::new([is_records, false]))
             .index_block_pinning_policy(PinningPolicy::all(false))
     };
-    database
-        .keyspace(name, create_options)
-        .map_err(convert_error)
+    let keyspace = (database.keyspace(name, create_options)).map_err(convert_error)?;
+    // `fjall` does not sync the entry of a new keyspace, and neither did earlier releases.
+    keyspace.path().parent().map(sync_path).transpose()?;
+    Ok(keyspace)
 }
 
 /// Starts writing the memtables of `keyspaces` to table files, unless they are nearly empty.
@@ -146,6 +147,15 @@ pub(super) fn convert_error(error: fjall::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn entry_of_a_new_keyspace_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = create_database(directory.path(), 1 << 20).unwrap();
+        create_keyspace(&database, "rows").unwrap();
+        let paths = crate::storage::directory::sync_faults::SYNCED_PATHS.take();
+        assert_eq!(paths, [directory.path().join("keyspaces")]);
+    }
 
     #[test]
     fn memtables_stay_bounded_during_compactions() {

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
-use nilhaven_crypto::storage::SearchKey;
+use nilhaven_crypto::storage::{SearchKey, StorageKeyId};
 use serde::{Deserialize, Serialize};
 
 use super::Storage;
@@ -131,6 +131,10 @@ impl Transaction<'_> {
 }
 
 impl State {
+    pub(crate) fn get_storage_key(&self) -> StorageKeyId {
+        self.database.get_storage_key()
+    }
+
     pub(crate) fn is_compaction_requested(&self) -> bool {
         self.erasure.lock().requested_index > self.get_compacted_index()
     }

@@ -159,7 +159,14 @@ impl StateMachine {
         let (entries, responders): (Vec<Entry>, Vec<_>) = batch.into_iter().unzip();
         let apply = move |shared: &Shared, current: AppliedState| {
             let mut transaction = Transaction::new(&current.state, current.progress)?;
-            let outcomes = transaction.apply_entries(&entries)?;
+            let outcomes = transaction.apply_entries(&entries).map_err(|cause| {
+                match (cause.kind(), entries.last()) {
+                    (io::ErrorKind::InvalidData, Some(&Entry { log_id, .. })) => {
+                        io::Error::other(super::ApplyError { log_id, cause })
+                    }
+                    _ => cause,
+                }
+            })?;
             let progress = transaction.commit()?;
             shared
                 .current

@@ -1,7 +1,7 @@
 //! Everything on disk: the Raft log, the report records and the index.
 
 mod amendment;
-pub(crate) mod approvals;
+mod approvals;
 pub(crate) mod audit;
 pub(crate) mod audit_restore;
 mod batch_sequence;
@@ -70,6 +70,7 @@ use self::machine::StateMachine;
 use self::write_monitor::WriteMonitor;
 use crate::config::StoreOptions;
 use crate::error::Unavailability;
+use crate::raft_types::LogId;
 
 /// The kind of the first disk error since storage was opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +82,16 @@ pub(crate) enum Failure {
     Unexplained,
     /// The contents are invalid, or belong to a history that the group has abandoned.
     Corrupt,
+    /// The entries up to this one could not be applied. The cause is local only if another node has applied them.
+    Inapplicable(LogId),
+}
+
+/// Invalid data that the state machine has found while it applied the entries up to `log_id`.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot apply the log entries up to {log_id}: {cause}")]
+struct ApplyError {
+    log_id: LogId,
+    cause: io::Error,
 }
 
 impl Failure {
@@ -88,6 +99,11 @@ impl Failure {
         use io::ErrorKind::{
             InvalidData, IsADirectory, NotADirectory, NotFound, Other, UnexpectedEof,
         };
+        if let Some(ApplyError { log_id, .. }) =
+            error.get_ref().and_then(|inner| inner.downcast_ref())
+        {
+            return Self::Inapplicable(*log_id);
+        }
         match error.kind() {
             InvalidData | NotFound | UnexpectedEof | IsADirectory | NotADirectory => Self::Corrupt,
             // No error of the operating system has this kind.

@@ -2,19 +2,42 @@
 //!
 //! The file `HISTORY` names the history that the directory was last verified to hold, and moves with
 //! its log and state. A quarantine is redundant once the directory holds that history again. Any
-//! other may have the only copy of a report, and only an operator deletes it.
+//! other may have the only copy of a write, and only an operator deletes it.
 
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::directory::{DataDirectory, STATE_PREFIX, sync_path};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 
+use super::Storage;
+use super::directory::{DataDirectory, STATE_PREFIX, sync_path};
+use super::state::RECORDS;
+use crate::raft_types::Operation;
+use crate::recovery::history::HistoryIdentity;
+use crate::write_policy::ChangedRows;
+
+/// The [keys](super::schema) of reports, the audit log, own and matched disputes, and statistics.
+const CONTENT_PREFIXES: [&[u8]; 6] = [b"r", b"j", b"wo", b"wi", b"wm", b"z"];
 const QUARANTINE: &str = "quarantine";
 const DAMAGED_FILE: &str = "DAMAGED";
 const HISTORY_FILE: &str = "HISTORY";
-/// The history of a store without any report or retraction.
+/// The history of a store without any content of the member's.
 const EMPTY_HISTORY: &str = "nilhaven-history 1 empty\n";
+
+/// Follows the history of a state that was behind. Such a state makes no quarantine redundant.
+const BEHIND_SUFFIX: &str = "behind\n";
+
+fn format_history(founder: u64, number: u64) -> String {
+    format!("nilhaven-history 1 {founder:016x} {number}\n")
+}
+
+/// Returns whether `quarantine` has no log and no state, as after an interruption.
+fn is_vacant(quarantine: &Path) -> bool {
+    fs::read_dir(quarantine).is_ok_and(|mut entries| {
+        entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == HISTORY_FILE))
+    })
+}
 
 fn read_history(directory: &Path) -> Option<String> {
     fs::read_to_string(directory.join(HISTORY_FILE)).ok()
@@ -22,18 +45,53 @@ fn read_history(directory: &Path) -> Option<String> {
 
 /// Why a node's state is not part of its group's history.
 pub(crate) enum Divergence {
-    /// The state has no report or retraction.
+    /// Neither the state nor the log has content of the member's.
     Empty,
-    /// The state was behind, so it is an old copy if the group continues its history.
-    Behind,
+    /// The state was behind, so it is an old copy if the group continues this history.
+    Behind(HistoryIdentity),
     /// The state may have writes that the group lacks.
     Unknown,
+}
+
+impl Storage {
+    /// Returns whether the state, or the log after it, has a report, a retraction, a dispute, an audit
+    /// entry or statistics.
+    pub(crate) async fn has_content(&self) -> io::Result<bool> {
+        let (current, mut log) = (self.machine.get_current(), self.log.clone());
+        let first_index = current.progress.applied.next_index();
+        let is_content = |operation: &Operation| {
+            !matches!(
+                operation.get_policy().changed_rows,
+                ChangedRows::Nothing | ChangedRows::ApiTokens | ChangedRows::ServiceLevels
+            )
+        };
+        for entry in log.try_get_log_entries(first_index..).await? {
+            if let EntryPayload::Normal(command) = entry.payload
+                && (command.is_unloaded || command.operations.iter().any(is_content))
+            {
+                return Ok(true);
+            }
+        }
+        let has_rows = move || {
+            let version = current.state.database.get_version()?;
+            let has_prefix = |prefix: &&[u8]| {
+                let mut end = prefix.to_vec();
+                end[prefix.len() - 1] += 1;
+                (version.keyspaces[RECORDS]
+                    .range(prefix.to_vec()..end)
+                    .next())
+                .is_some()
+            };
+            Ok(CONTENT_PREFIXES.iter().any(has_prefix))
+        };
+        self.disk.run(has_rows).await
+    }
 }
 
 impl DataDirectory {
     /// Records that the directory holds history `number` of the log that the Raft ID `founder` began.
     pub(crate) fn record_history(&self, founder: u64, number: u64) -> io::Result<()> {
-        let history = format!("nilhaven-history 1 {founder:016x} {number}\n");
+        let history = format_history(founder, number);
         if read_history(&self.path).as_ref() != Some(&history) {
             self.write_file(HISTORY_FILE, &history)?;
         }
@@ -45,7 +103,11 @@ impl DataDirectory {
         self.clear_damage()?;
         match divergence {
             Divergence::Empty => self.write_file(HISTORY_FILE, EMPTY_HISTORY),
-            Divergence::Behind => Ok(()),
+            // An earlier quarantine may have taken the file.
+            Divergence::Behind(identity) => {
+                let history = format_history(identity.founder, identity.number);
+                self.write_file(HISTORY_FILE, &(history + BEHIND_SUFFIX))
+            }
             Divergence::Unknown => self.remove_file(HISTORY_FILE),
         }
     }
@@ -63,13 +125,18 @@ impl DataDirectory {
                 let unused = paths.find(|path| !path.exists());
                 fs::rename(&quarantine, unused.expect("the numbers are endless"))?;
             }
+            fs::create_dir(&quarantine)?;
+            // The copy precedes `DAMAGED`, after which the file may describe a fetched state instead.
+            if let Some(history) = read_history(&self.path) {
+                fs::write(quarantine.join(HISTORY_FILE), history)?;
+                sync_path(&quarantine.join(HISTORY_FILE))?;
+                sync_path(&quarantine)?;
+            }
         }
         fs::create_dir_all(&quarantine)?;
         self.write_file(DAMAGED_FILE, "")?;
-        if was_damaged {
-            self.remove_file(HISTORY_FILE)?;
-        }
-        for prefix in ["log", STATE_PREFIX, HISTORY_FILE] {
+        self.remove_file(HISTORY_FILE)?;
+        for prefix in ["log", STATE_PREFIX] {
             for (_, path) in self.list_entries(prefix)? {
                 let destination = quarantine.join(path.file_name().unwrap_or_default());
                 if destination.try_exists()? {
@@ -88,8 +155,11 @@ impl DataDirectory {
         let current = read_history(&self.path);
         let entries = self.list_entries(QUARANTINE)?.into_iter();
         Ok(entries.map(|(_, path)| path).partition(|path| {
-            read_history(path)
-                .is_some_and(|history| history == EMPTY_HISTORY || Some(history) == current)
+            let is_redundant = |history: String| {
+                history == EMPTY_HISTORY
+                    || Some(history.trim_end_matches(BEHIND_SUFFIX)) == current.as_deref()
+            };
+            read_history(path).is_some_and(is_redundant) || is_vacant(path)
         }))
     }
 
@@ -127,5 +197,67 @@ impl DataDirectory {
             fs::remove_file(path)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::storage::directory::sync_faults::SYNC_BUDGET;
+    use crate::test_data::create_keys;
+
+    /// Returns a directory with a log and a state of the history (7, 0).
+    fn create_directory() -> (DataDirectory, TempDir) {
+        let parent = TempDir::new().unwrap();
+        let directory = DataDirectory::open(parent.path(), create_keys()).unwrap();
+        add_store(&directory);
+        directory.record_history(7, 0).unwrap();
+        (directory, parent)
+    }
+
+    fn add_store(directory: &DataDirectory) {
+        for name in ["log", "state-0"] {
+            fs::create_dir(directory.path.join(name)).unwrap();
+        }
+    }
+
+    #[test]
+    fn interrupted_quarantine_is_deleted_once_its_history_is_back() {
+        for step_count in 0.. {
+            let (directory, _parent) = create_directory();
+            SYNC_BUDGET.set(Some(step_count));
+            let result = directory.quarantine();
+            SYNC_BUDGET.set(None);
+            directory.quarantine().unwrap();
+            assert_eq!(directory.list_kept_quarantines().unwrap().len(), 1);
+            directory.record_history(7, 0).unwrap();
+            directory.delete_redundant_quarantines().unwrap();
+            let remaining = directory.list_entries(QUARANTINE).unwrap();
+            assert_eq!(remaining, [], "after {step_count} syncs");
+            if result.is_ok() {
+                break;
+            }
+        }
+    }
+
+    #[test]
+    fn state_that_was_behind_makes_no_quarantine_redundant() {
+        let (directory, _parent) = create_directory();
+        directory.quarantine().unwrap();
+        add_store(&directory);
+        let identity = HistoryIdentity {
+            founder: 7,
+            number: 0,
+            generation_founder: 8,
+        };
+        (directory.record_divergence(Divergence::Behind(identity))).unwrap();
+        directory.quarantine().unwrap();
+        for (number, expected_count) in [(1, 2), (0, 0)] {
+            directory.record_history(7, number).unwrap();
+            let kept = directory.list_kept_quarantines().unwrap();
+            assert_eq!(kept.len(), expected_count);
+        }
     }
 }

@@ -15,6 +15,7 @@
 //! | `h`, report ID | the checksum of the content that the first amendment has replaced |
 //! | `j` | the last pruned entry and the newest entry of the audit log |
 //! | `j`, sequence number | an entry of the audit log; see [`super::audit`] |
+//! | `jq`, node, low 16 bits of a request ID | the ID of a recent request for an audit entry |
 //! | `k` | the approvals of second callers |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `n` | the normalization version of all tokens; 1 if absent |

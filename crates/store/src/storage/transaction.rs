@@ -266,6 +266,9 @@ impl<'a> Transaction<'a> {
             Operation::Audit(record) => self
                 .append_audit_entry(record)
                 .map(|()| Outcome::Applied(true)),
+            Operation::AuditRequest(request) => self
+                .apply_audit_request(request)
+                .map(|()| Outcome::Applied(true)),
             Operation::RestoreAuditEntry(entry) => self
                 .restore_audit_entry(entry)
                 .map(|()| Outcome::Applied(true)),
@@ -282,7 +285,15 @@ impl<'a> Transaction<'a> {
             Operation::MergeStatistics(row) => {
                 self.merge_statistics_row(row).map(Outcome::Statistics)
             }
-            Operation::SetApproval(approval) => self.set_approval(approval).map(Outcome::Applied),
+            Operation::SetApproval(approval) => {
+                self.set_approval(approval, false).map(Outcome::Approval)
+            }
+            Operation::ChangeApproval(approval) => {
+                self.set_approval(approval, true).map(Outcome::Approval)
+            }
+            Operation::DropInheritedApprovals => self
+                .drop_inherited_approvals()
+                .map(|()| Outcome::Applied(true)),
             Operation::ChangeApiToken(change) => {
                 Ok(Outcome::ChangeApiToken(self.change_api_token(*change)))
             }

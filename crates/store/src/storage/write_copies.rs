@@ -48,9 +48,13 @@ impl DataDirectory {
         let (key_id, key) = (self.keys).generate_data_key(KeyPurpose::Database, &mut rand::rng());
         let ciphertext =
             Cipher::new(&key).encrypt(&NONCE, &encode(&copy.log_id), &encode(&copy.operations));
-        let mut file = fs::File::create(self.get_copy_path(copy.log_id))?;
+        // A delayed attempt must not truncate the file that its retry has acknowledged.
+        let incoming = self.create_incoming()?;
+        let path = incoming.path().join("copy");
+        let mut file = fs::File::create(&path)?;
         file.write_all(&encode(&(key_id, bytes::Bytes::from(ciphertext))))?;
         file.sync_all()?;
+        fs::rename(path, self.get_copy_path(copy.log_id))?;
         sync_path(&directory)?;
         sync_path(&self.path)
     }
@@ -67,7 +71,7 @@ impl DataDirectory {
         Ok(log_ids)
     }
 
-    /// Fails with a corruption error for a file that a crash has left incomplete.
+    /// Fails with a corruption error for a file that is damaged, or that a crash of release 0.6.0 has left incomplete.
     pub(crate) fn read_copy(&self, log_id: LogId) -> io::Result<Vec<Operation>> {
         let (key_id, ciphertext): (DataKeyId, bytes::Bytes) =
             decode(&fs::read(self.get_copy_path(log_id))?)?;
@@ -80,7 +84,11 @@ impl DataDirectory {
         )
     }
 
-    pub(crate) fn delete_copy(&self, log_id: LogId) -> io::Result<()> {
-        fs::remove_file(self.get_copy_path(log_id))
+    /// The deletion is durable on return, so that no copy is replayed in a later history.
+    pub(crate) fn delete_copies(&self, log_ids: &[LogId]) -> io::Result<()> {
+        for &log_id in log_ids {
+            fs::remove_file(self.get_copy_path(log_id))?;
+        }
+        sync_path(&self.path.join(DIRECTORY))
     }
 }

@@ -350,6 +350,25 @@ async fn a_revocation_without_a_witness_ends_before_a_client_hedges_it() {
 }
 
 #[tokio::test]
+async fn a_revocation_that_every_node_has_takes_effect_and_fails_until_the_fence_has_it() {
+    let group = Group::start(1).await;
+    let secret = create_token(&group, "operator").await;
+    let (store, fence) = (group.get_store(0), TestFence::default());
+    fence.connect_store(store);
+    let result = store.revoke_api_token("operator".parse().unwrap()).await;
+    assert!(
+        matches!(result, Err(StoreError::UnfencedRevocation)),
+        "{result:?}"
+    );
+    assert_eq!(
+        check_token(store, to_credential(&secret), Local),
+        Some(false)
+    );
+    fence.is_reachable.store(true, Ordering::Relaxed);
+    revoke_token(&group, "operator").await;
+}
+
+#[tokio::test]
 async fn a_revocation_that_every_node_has_gets_a_witness() {
     let group = Group::start(3).await;
     create_token(&group, "operator").await;

@@ -21,13 +21,13 @@ use crate::harness::{
 };
 
 /// A group whose witness includes reports 0 to 9.
-struct Member {
-    group: Group,
+pub struct Member {
+    pub group: Group,
 }
 
 impl Member {
     /// Starts the group. Its saved disks are from the same leader's term, and lack reports 5 to 9.
-    async fn start(size: usize) -> Self {
+    pub async fn start(size: usize) -> Self {
         let group = Group::start(size).await;
         save_with_retries(group.get_store(0), create_reports(0..5)).await;
         group.wait_for_report_count(4, 1).await;
@@ -39,7 +39,7 @@ impl Member {
     }
 
     /// Records the leader's newest entry.
-    async fn publish_witness(&self) {
+    pub async fn publish_witness(&self) {
         wait_until("the leader's last entry is durable", || {
             self.group.list_running().any(|(_, store)| {
                 let last_index = store.get_leader_position().map(|position| position.index);
@@ -54,7 +54,7 @@ impl Member {
     }
 
     /// Restarts the group on old copies or empty disks, and keeps the real ones.
-    fn replace_disks(&mut self, has_old_copies: bool) {
+    pub fn replace_disks(&mut self, has_old_copies: bool) {
         self.group.kill_all();
         for node in 0..self.group.size {
             let path = self.group.get_data_directory(node);
@@ -66,7 +66,7 @@ impl Member {
         self.group.start_stopped_nodes();
     }
 
-    fn return_real_disk(&mut self, node: usize) {
+    pub fn return_real_disk(&mut self, node: usize) {
         self.group.kill_node(node);
         self.group.erase_disk(node);
         let path = self.group.get_data_directory(node);
@@ -75,7 +75,7 @@ impl Member {
     }
 
     /// Waits until every running node reports `expected`, and asserts that none answers meanwhile.
-    async fn wait_for_error(&self, expected: HistoryError) {
+    pub async fn wait_for_error(&self, expected: HistoryError) {
         wait_until(&format!("every node reports {expected:?}"), || {
             let mut is_done = true;
             for (_, store) in self.group.list_running() {
@@ -100,7 +100,7 @@ impl Member {
         self.group.start_stopped_nodes();
     }
 
-    async fn compact_stores(&self) {
+    pub async fn compact_stores(&self) {
         let log_index = self.group.get_store(0).request_compaction().await.unwrap();
         wait_until("every node has compacted", || {
             let mut stores = self.group.list_running();
@@ -635,7 +635,7 @@ async fn node_answers_lookups_only_under_a_lease_of_the_fence() {
     .await;
     wait_until("the lease ends", || store.check_fence().is_err()).await;
     assert_eq!(look_up_level(store, 9), None);
-    store.check_history_for_read().await.unwrap();
+    assert!(store.check_history_for_read().await.is_err());
 }
 
 /// Accepts a loss on other machines, which fails until the returned tags are stored.

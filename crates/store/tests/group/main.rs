@@ -2,6 +2,7 @@
 
 mod api_tokens;
 mod attestation;
+mod audit;
 mod backup;
 mod changes;
 mod clock_errors;
@@ -13,6 +14,7 @@ mod harness;
 mod history;
 mod missing_links;
 mod publishing;
+mod quarantine;
 mod random_faults;
 mod recovery;
 mod replacement;

@@ -3,9 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use nilhaven_api::StatisticsRow;
+use nilhaven_api::{AuditAction, LevelChange, StatisticsRow};
 use nilhaven_store::{HistoryError, Role, SaveOutcome, build_initial_state};
 
+use crate::audit::{list_entries, record_event};
 use crate::harness::{
     Group, create_report, create_reports, create_storage_keys, look_up, save_with_retries,
     wait_until,
@@ -74,6 +75,18 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
         serde_json::from_str(outcome).unwrap(),
     )];
     (leader.save_statistics_rows(rows.clone(), false).await).unwrap();
+    // The backup has neither of these two reports.
+    let mut amended = create_report("report-3", &[33]);
+    amended.content.revision = 2;
+    leader.amend_report(amended).await.unwrap();
+    let change = LevelChange {
+        report_id: "report-4".to_owned(),
+        revision: 2,
+        level: Some(3),
+    };
+    leader.change_levels(vec![change]).await.unwrap();
+    record_event(leader, AuditAction::Amend).await.unwrap();
+    let recorded_by = jiff::Timestamp::now();
     group.witness.send_replace(leader.get_leader_witness());
 
     group.kill_all();
@@ -88,11 +101,12 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
     let store = group.get_store(0);
     store.restore_reports(create_reports(0..2)).await.unwrap();
     assert!(store.accept_loss(None).await.unwrap());
-    wait_until("the copies are committed", || {
-        count_copies(&group, new_node) == 0
-    })
-    .await;
-    for (token_number, expected) in [(0, 1), (1, 0), (10, 1), (11, 0), (99, 0)] {
+    assert_eq!(count_copies(&group, new_node), 0);
+    let record = store.get_report("report-4").await.unwrap().unwrap();
+    assert_eq!(record.report.unwrap().content.level, Some(3));
+    let entries = list_entries(store).await;
+    assert!(matches!(&entries[..], [entry] if entry.time <= Some(recorded_by)));
+    for (token_number, expected) in [(0, 1), (1, 0), (10, 1), (11, 0), (33, 1), (99, 0)] {
         group.wait_for_report_count(token_number, expected).await;
     }
     let (saved_rows, _) = store.read_statistics_page(Vec::new()).await.unwrap();
@@ -143,6 +157,20 @@ async fn transfer_resumes_after_a_restart_of_the_receiver() {
     )
     .await;
     assert_transfer_resumed(&group, new_node, &key_id, 50_001).await;
+}
+
+#[tokio::test]
+async fn transfer_that_resumes_after_a_key_rotation_ends_under_the_new_key() {
+    let (mut group, new_node) = start_with_empty_follower(3, 50_000).await;
+    start_slow_transfer(&mut group, new_node).await;
+    group.kill_node(new_node);
+    group.storage_keys.rotate_key(&mut rand::rng());
+    group.start_all().await;
+    let expected = Some(group.storage_keys.get_current_id());
+    wait_until("the node uses the new key", || {
+        group.get_store(new_node).get_status().storage_key == expected
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -199,6 +199,18 @@ impl DisputeBackend for Node {
         (futures::future::try_join_all(conversions).await).map_err(convert_read_error)
     }
 
+    async fn get_incoming_dispute(
+        &self,
+        id: IncomingDisputeId,
+    ) -> Result<Option<IncomingDispute>, ReportError> {
+        let dispute = self.store.get_matched_dispute(NoticeId(id)).await;
+        let Some(dispute) = dispute.map_err(convert_write_error)? else {
+            return Ok(None);
+        };
+        let dispute = self.convert_matched_dispute(dispute).await;
+        dispute.map(Some).map_err(convert_write_error)
+    }
+
     async fn decide_dispute(
         &self,
         id: IncomingDisputeId,
@@ -206,8 +218,6 @@ impl DisputeBackend for Node {
     ) -> Result<IncomingDispute, DisputeError> {
         self.select_write_path(false).await?;
         convert_outcome(self.store.decide_dispute(NoticeId(id), decision).await)?;
-        let dispute = self.store.get_matched_dispute(NoticeId(id)).await;
-        let dispute = (dispute.map_err(convert_write_error)?).ok_or(DisputeError::NotFound)?;
-        Ok((self.convert_matched_dispute(dispute).await).map_err(convert_write_error)?)
+        (self.get_incoming_dispute(id).await?).ok_or(DisputeError::NotFound)
     }
 }

@@ -13,6 +13,7 @@ mod due_writes;
 mod encryption;
 mod erasure;
 mod formats;
+mod inapplicable;
 mod initial;
 mod large_transactions;
 mod purge;

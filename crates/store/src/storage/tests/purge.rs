@@ -3,10 +3,10 @@
 use nilhaven_api::Decision;
 
 use super::disputes::{Machine, NOW_MS};
-use crate::raft_types::{LogId, Operation, Outcome, RaftId, create_log_id};
+use crate::raft_types::{Operation, Outcome};
 use crate::report::{ReportState, RetractOutcome, StoredReport};
 use crate::test_data::create_report;
-use crate::write_copies::create_copy;
+use crate::write_copies::select_copy_operations;
 
 const PAST_MS: i64 = NOW_MS - 1000;
 const SKIPPED: Outcome = Outcome::Applied(false);
@@ -62,15 +62,13 @@ async fn purge_skips_a_suspended_report_until_the_dispute_is_decided() {
         Outcome::Retract(RetractOutcome::Retracted)
     );
 }
-
-#[test]
-fn write_copy_keeps_an_applied_purge_with_its_precondition() {
-    let log_id: LogId = create_log_id(1, RaftId::new(7, 0), 1);
+#[tokio::test]
+async fn write_copy_keeps_an_applied_purge_with_its_precondition() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let storage = super::open_storage(directory.path(), &Default::default()).await;
+    let state = storage.unwrap().machine.get_current().state;
     let operations = [create_purge(1, PAST_MS), create_purge(2, PAST_MS)];
     let outcomes = [SKIPPED, Outcome::Retract(RetractOutcome::Retracted)];
-    let copy = create_copy(log_id, &operations, &outcomes);
-    assert!(matches!(
-        copy.operations[..],
-        [Operation::Purge { revision: 2, .. }]
-    ));
+    let copy = select_copy_operations(&state, (&operations, &outcomes), None).unwrap();
+    assert!(matches!(copy[..], [Operation::Purge { revision: 2, .. }]));
 }

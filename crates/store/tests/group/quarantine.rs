@@ -1,0 +1,82 @@
+//! Which quarantines a compaction deletes.
+
+use std::fs;
+
+use nilhaven_api::AuditAction;
+use nilhaven_store::HistoryError;
+
+use crate::audit::record_event;
+use crate::harness::{Group, wait_until};
+use crate::history::Member;
+
+fn count_quarantines(member: &Member) -> usize {
+    let entries = (0..member.group.size)
+        .flat_map(|node| fs::read_dir(member.group.get_data_directory(node)).unwrap());
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.starts_with("quarantine")).count()
+}
+
+#[tokio::test]
+async fn empty_store_whose_log_has_an_uncommitted_entry_is_deleted() {
+    let mut member = Member::start(3).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let leader = member.group.find_leader().await;
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    for node in followers {
+        member.group.set_partition(node, true, true);
+    }
+    assert!(
+        member
+            .group
+            .get_store(leader)
+            .discard_shards()
+            .await
+            .is_err()
+    );
+
+    for node in followers {
+        member.return_real_disk(node);
+    }
+    member.group.wait_until_ready().await;
+    assert_eq!(count_quarantines(&member), 1);
+    member.compact_stores().await;
+    assert_eq!(count_quarantines(&member), 0);
+}
+
+#[tokio::test]
+async fn old_copy_without_its_history_file_is_deleted() {
+    let mut member = Member::start(3).await;
+    // An earlier quarantine has taken the file.
+    let old_path = member.group.get_data_directory(0).with_extension("old");
+    fs::remove_file(old_path.join("HISTORY")).unwrap();
+    member.replace_disks(true);
+    member.wait_for_error(HistoryError::Behind).await;
+    member.return_real_disk(1);
+    member.group.wait_until_ready().await;
+    member.compact_stores().await;
+    assert_eq!(count_quarantines(&member), 0);
+}
+
+#[tokio::test]
+async fn real_disk_with_only_an_audit_log_is_kept() {
+    let mut member = Member {
+        group: Group::start(3).await,
+    };
+    (record_event(member.group.get_store(0), AuditAction::RecordOutcomes).await).unwrap();
+    member.publish_witness().await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    assert!(member.group.get_store(0).accept_loss(None).await.unwrap());
+    member.group.wait_until_ready().await;
+    member.publish_witness().await;
+
+    member.return_real_disk(2);
+    wait_until("the disk is quarantined", || {
+        count_quarantines(&member) == 1
+    })
+    .await;
+    member.group.wait_until_ready().await;
+    member.compact_stores().await;
+    assert_eq!(member.group.get_store(2).list_kept_quarantines().len(), 1);
+}
