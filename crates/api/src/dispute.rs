@@ -72,7 +72,7 @@ pub enum DisputeState {
     Open,
     /// The count is known.
     Closed,
-    /// A member has left, or one has joined before all had the dispute, so there will be no count. The flaggers still get the dispute.
+    /// The members or the aggregators have changed in a way that prevents the count. The flaggers still get the dispute.
     Cancelled,
     /// Some member did not vote in time, so there will be no count.
     Expired,

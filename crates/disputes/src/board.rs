@@ -1,6 +1,6 @@
 //! A relay's notices and counts. They are only in memory: disputers offer them again, and members vote again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use nilhaven_api::limits::MAX_DISPUTES_PER_DAY;
 use nilhaven_crypto::sharing::AggregatorSeeds;
@@ -14,6 +14,17 @@ use crate::{Cursor, MAX_LIST_LENGTH, Notice, NoticeId, Offer, OfferResult, Reply
 /// slots of those that cannot finish.
 const CLEANUP_INTERVAL_MS: u64 = 600_000;
 const MAX_COLLECTIONS_PER_MEMBER: usize = 1024;
+/// Held notices are released once no other has arrived for this long. Disputers offer theirs every second.
+const HOLD_IDLE_MS: u64 = 3_000;
+const MAX_HOLD_MS: u64 = 60_000;
+
+/// Notices from before the relay's start. Each disputer offers all of its own together, so the order and
+/// the times of their arrival would group them by disputer. They are released at once, in the order of their IDs.
+struct HeldNotices {
+    notices: BTreeMap<NoticeId, Notice>,
+    first_arrival_ms: i64,
+    last_arrival_ms: i64,
+}
 
 /// The manifest versions of a relay.
 pub trait SecretsSource {
@@ -35,7 +46,10 @@ pub struct Board {
     board_id: u64,
     /// By the sequence number of their arrival.
     notices: BTreeMap<u64, Notice>,
-    sequences: HashMap<NoticeId, u64>,
+    listed_ids: HashSet<NoticeId>,
+    /// The Unix time of the first request, in seconds.
+    started_at_s: Option<i64>,
+    held: Option<HeldNotices>,
     next_sequence: u64,
     /// The number of notices of each disputer and UTC day, and their latest expiry time.
     daily_counts: HashMap<(MemberId, u32), (u32, i64)>,
@@ -52,7 +66,9 @@ impl Board {
         Self {
             board_id,
             notices: BTreeMap::new(),
-            sequences: HashMap::new(),
+            listed_ids: HashSet::new(),
+            started_at_s: None,
+            held: None,
             next_sequence: 0,
             daily_counts: HashMap::new(),
             collections: BTreeMap::new(),
@@ -73,6 +89,8 @@ impl Board {
         if unix_ms.abs_diff(self.cleaned_at_ms) >= CLEANUP_INTERVAL_MS {
             self.remove_outdated(unix_ms);
         }
+        self.started_at_s.get_or_insert(unix_ms / 1000);
+        self.release_held_notices(unix_ms);
         for (id, vote) in request.votes.iter().take(MAX_LIST_LENGTH) {
             let votes = self.collections.get_mut(id);
             if let Some(slot) = votes.and_then(|votes| votes.get_mut(&sender)) {
@@ -120,18 +138,45 @@ impl Board {
         if !offer.is_opened_by(sender) || !notice.is_current(unix_ms) {
             return false;
         }
-        if !self.sequences.contains_key(&id) {
+        if !self.listed_ids.contains(&id) {
             let key = (sender, notice.get_unix_day());
             let (count, expiry_ms) = self.daily_counts.entry(key).or_default();
             if *count >= MAX_DISPUTES_PER_DAY {
                 return false;
             }
             (*count, *expiry_ms) = (*count + 1, notice.get_expiry_ms().max(*expiry_ms));
-            self.sequences.insert(id, self.next_sequence);
-            self.notices.insert(self.next_sequence, notice);
-            self.next_sequence += 1;
+            self.listed_ids.insert(id);
+            if Some(notice.opened_at_s.into()) < self.started_at_s {
+                let held = self.held.get_or_insert(HeldNotices {
+                    notices: BTreeMap::new(),
+                    first_arrival_ms: unix_ms,
+                    last_arrival_ms: unix_ms,
+                });
+                held.notices.insert(id, notice);
+                held.last_arrival_ms = unix_ms;
+            } else {
+                self.append_notice(notice);
+            }
         }
         true
+    }
+
+    fn append_notice(&mut self, notice: Notice) {
+        self.notices.insert(self.next_sequence, notice);
+        self.next_sequence += 1;
+    }
+
+    fn release_held_notices(&mut self, unix_ms: i64) {
+        let released = self.held.take_if(|held| {
+            unix_ms.abs_diff(held.last_arrival_ms) >= HOLD_IDLE_MS
+                || unix_ms.abs_diff(held.first_arrival_ms) >= MAX_HOLD_MS
+        });
+        for notice in released
+            .into_iter()
+            .flat_map(|held| held.notices.into_values())
+        {
+            self.append_notice(notice);
+        }
     }
 
     /// Starts or continues the count of `notice`. No share exists before every member has voted.
@@ -196,8 +241,10 @@ impl Board {
         self.cleaned_at_ms = unix_ms;
         self.collections.clear();
         self.collection_counts.clear();
-        (self.notices).retain(|_, notice| unix_ms < notice.get_expiry_ms());
-        (self.sequences).retain(|_, sequence| self.notices.contains_key(sequence));
+        let expired = (self.notices).extract_if(.., |_, notice| unix_ms >= notice.get_expiry_ms());
+        for (_, notice) in expired {
+            self.listed_ids.remove(&notice.compute_id());
+        }
         (self.daily_counts).retain(|_, (_, expiry_ms)| unix_ms < *expiry_ms);
     }
 }

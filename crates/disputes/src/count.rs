@@ -114,6 +114,15 @@ pub fn open_count(
         .find_map(decode_count)
 }
 
+/// Returns whether enough aggregators of `manifest`, a notice's version, remain in `newest` for a count.
+/// A replacement lacks the seeds of earlier versions.
+pub fn has_counting_relays(manifest: &Manifest, newest: &Manifest) -> bool {
+    let pairs = manifest.aggregators.iter().zip(&newest.aggregators);
+    let remaining =
+        pairs.filter(|(former, present)| former.keys.encryption == present.keys.encryption);
+    remaining.count() >= manifest.threshold().into()
+}
+
 fn compute_digest(notice: &Notice) -> [u8; 32] {
     hash_value("nilhaven v1 dispute count", notice)
 }

@@ -13,7 +13,7 @@ mod message;
 mod notice;
 
 pub use board::{Board, SecretsSource};
-pub use count::{Ballot, Share, Vote, open_count};
+pub use count::{Ballot, Share, Vote, has_counting_relays, open_count};
 pub use details::{Answer, DetailShares, Facts, Inquiry, InquiryId};
 pub use inquiry_board::INQUIRY_LIFETIME_MS;
 pub use message::{

@@ -171,6 +171,10 @@ fn count_starts_over_with_the_same_shares_after_a_restart_or_a_cleanup() {
 #[test]
 fn poll_returns_each_notice_once_and_again_after_a_restart() {
     let mut fixture = Fixture::new();
+    // The relay has run since before these disputes.
+    fixture.now_s = NOW_S - 1500 * 3600;
+    fixture.poll_relay(0, 3, Cursor::default());
+    fixture.now_s = NOW_S;
     let offers =
         Vec::from_iter((0..1500).map(|index| fixture.create_offer(NOW_S - index * 3600, 60)));
     for offer in offers.iter().chain(&offers) {
@@ -290,4 +294,56 @@ fn abstention_ends_the_collection_without_a_count() {
         }
     }));
     assert_eq!(fixture.open_count(offer, &shares), None);
+}
+
+/// Two disputers offer ten earlier disputes each to a restarted relay, the second after `delay_s`.
+/// No poll of a member may have the notices of only one.
+fn check_notices_are_not_grouped(delay_s: u32) {
+    let (mut fixture, mut expected, mut cursor) = (Fixture::new(), Vec::new(), Cursor::default());
+    let (mut pages, key) = (
+        Vec::new(),
+        fixture.consortium.member_secrets[0].sealing_key.clone(),
+    );
+    for elapsed_s in 0..delay_s + 5 {
+        fixture.now_s = NOW_S + elapsed_s;
+        if let Some(disputer) = [0, delay_s].iter().position(|&time_s| time_s == elapsed_s) {
+            let disputer = MemberId(disputer as u16);
+            for _ in 0..10 {
+                let offer =
+                    Offer::new(disputer, &TOKEN, (1, &key), NOW_S - 1, 60, &mut fixture.rng);
+                assert_eq!(fixture.send_offer(0, disputer, offer), OfferResult::Listed);
+                expected.push(offer.notice);
+            }
+        }
+        let reply = fixture.poll_relay(0, 3, cursor);
+        cursor = reply.next_cursor;
+        pages.extend(Some(reply.notices).filter(|notices| !notices.is_empty()));
+    }
+    expected.sort_by_key(Notice::compute_id);
+    assert!(pages == [expected], "the notices are grouped by disputer");
+}
+
+#[test]
+fn restarted_relay_lists_earlier_notices_together_in_the_order_of_their_ids() {
+    check_notices_are_not_grouped(2);
+}
+
+#[test]
+#[should_panic(expected = "the notices are grouped by disputer")]
+fn known_issue_notices_of_a_disputer_that_was_down_at_a_relay_restart_are_not_grouped() {
+    check_notices_are_not_grouped(100);
+}
+
+#[test]
+fn count_needs_a_threshold_of_the_aggregators_of_its_version() {
+    let mut fixture = Fixture::new();
+    let manifest = &fixture.consortium.manifest;
+    let (mut newest, others) = (
+        manifest.clone(),
+        generate_consortium(MEMBER_COUNT, 5, 2, 4, &mut fixture.rng),
+    );
+    for (index, expected) in [true, true, false].into_iter().enumerate() {
+        newest.aggregators[index] = others.manifest.aggregators[index].clone();
+        assert_eq!(has_counting_relays(manifest, &newest), expected);
+    }
 }

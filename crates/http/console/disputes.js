@@ -108,7 +108,7 @@ function describeOwnDispute({ state, count, review_ends_at: reviewEnd }) {
   if (count) return `Flagged by ${formatCount(count.flagged_by, "member")}, of which ${count.reviewed_by} reviewed it in time. Query it for the current verdict.`;
   return {
     open: `Its count comes after ${formatTime(reviewEnd)}.`,
-    cancelled: "The members have changed, so there is no count.",
+    cancelled: "The consortium has changed, so there is no count.",
     expired: "A member did not vote, so there is no count.",
   }[state];
 }

@@ -146,7 +146,9 @@ fn format_own_dispute(dispute: &Dispute) -> String {
             "is closed: flagged by {}, reviewed by {}",
             count.flagged_by, count.reviewed_by
         ),
-        (DisputeState::Cancelled, _) => "has no count, because the members have changed".to_owned(),
+        (DisputeState::Cancelled, _) => {
+            "has no count, because the consortium has changed".to_owned()
+        }
         (DisputeState::Expired, _) => "has no count, because a member did not vote".to_owned(),
         _ => format!("is open; its count comes after {}", dispute.review_ends_at),
     };

@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use nilhaven_api::{
     Decision, Dispute, DisputeState, FlagDetails, Identifier, IncomingDispute, ValidDispute,
 };
-use nilhaven_disputes::{NoticeId, Offer, OfferResult, Reply, Request};
+use nilhaven_disputes::{NoticeId, Offer, OfferResult, Reply, Request, has_counting_relays};
 use nilhaven_http::{
     DetailsError, DisputeBackend, DisputeError, IncomingDisputeId, ReportError, Unavailable,
 };
@@ -55,11 +55,19 @@ impl Node {
         let mut voters = (versions.get(notice.manifest_version).into_iter())
             .flat_map(|version| version.consortium.manifest.list_counted_ids());
         let is_removed = |id| versions.get_newest().get_member_index(id).is_none();
+        let lacks_relays = versions
+            .get(notice.manifest_version)
+            .is_some_and(|version| {
+                !has_counting_relays(
+                    &version.consortium.manifest,
+                    &versions.get_newest().manifest,
+                )
+            });
         if dispute.count == Some(OwnDispute::NO_COUNT) {
             DisputeState::Cancelled
         } else if dispute.count.is_some() {
             DisputeState::Closed
-        } else if voters.any(is_removed) {
+        } else if voters.any(is_removed) || lacks_relays {
             DisputeState::Cancelled
         } else if (self.store.get_unix_ms()).is_ok_and(|now| now >= notice.get_expiry_ms()) {
             DisputeState::Expired
