@@ -206,7 +206,7 @@ mod tests {
 
     use super::*;
     use crate::storage::directory::sync_faults::SYNC_BUDGET;
-    use crate::test_data::create_keys;
+    use crate::test_data::{create_entry, create_keys, create_report};
 
     /// Returns a directory with a log and a state of the history (7, 0).
     fn create_directory() -> (DataDirectory, TempDir) {
@@ -239,6 +239,28 @@ mod tests {
             if result.is_ok() {
                 break;
             }
+        }
+    }
+
+    #[test]
+    fn quarantine_without_a_log_and_a_state_is_not_kept() {
+        let (directory, _parent) = create_directory();
+        fs::create_dir(directory.path.join(QUARANTINE)).unwrap();
+        assert!(directory.list_kept_quarantines().unwrap().is_empty());
+    }
+
+    #[tokio::test]
+    async fn unapplied_entry_is_content_only_if_it_changes_content() {
+        let (parent, options) = (TempDir::new().unwrap(), Default::default());
+        let directory = DataDirectory::open(parent.path(), create_keys()).unwrap();
+        let storage = Storage::open(directory.into(), &options, Default::default()).await;
+        let mut storage = storage.unwrap();
+        let save = Operation::Save(create_report("case-1", &[1]));
+        let steps = [(Operation::DiscardShards, false), (save, true)];
+        for (log_index, (operation, expected)) in (0..).zip(steps) {
+            let entry = create_entry(log_index, None, vec![operation]);
+            storage.log.append_and_sync(entry).await.unwrap();
+            assert_eq!(storage.has_content().await.unwrap(), expected);
         }
     }
 

@@ -17,34 +17,6 @@ fn count_quarantines(member: &Member) -> usize {
 }
 
 #[tokio::test]
-async fn empty_store_whose_log_has_an_uncommitted_entry_is_deleted() {
-    let mut member = Member::start(3).await;
-    member.replace_disks(false);
-    member.wait_for_error(HistoryError::Behind).await;
-    let leader = member.group.find_leader().await;
-    let followers = [(leader + 1) % 3, (leader + 2) % 3];
-    for node in followers {
-        member.group.set_partition(node, true, true);
-    }
-    assert!(
-        member
-            .group
-            .get_store(leader)
-            .discard_shards()
-            .await
-            .is_err()
-    );
-
-    for node in followers {
-        member.return_real_disk(node);
-    }
-    member.group.wait_until_ready().await;
-    assert_eq!(count_quarantines(&member), 1);
-    member.compact_stores().await;
-    assert_eq!(count_quarantines(&member), 0);
-}
-
-#[tokio::test]
 async fn old_copy_without_its_history_file_is_deleted() {
     let mut member = Member::start(3).await;
     // An earlier quarantine has taken the file.
