@@ -39,6 +39,21 @@ They have three causes. The evidence was a sample of values. It had to reach the
 | any rollback is a loss | the testers' drivers start a cluster, empty every data directory before its first query, and start it again; none became ready | only once the gateway has seen a query or a vote |
 | date the loss by `now - run_age` | a process that has just started has no such monotonic time | subtract the age from the clock's reading |
 
+## Lookups instead of expiry
+
+In 0.6.0 an alarm cost 61 s and every earlier answer, and [ordinary faults raised it](../bugs/false-alarms-about-lost-logs.md). A design by the independent tester of the queries' leads, a model, proposed lookups,
+a lead in the member's store, and an alarm at every restart. What was built differs in these ways. Each counterexample is on paper unless it names a test.
+
+| proposal | counterexample or cost | now |
+|---|---|---|
+| A lookup opens a value with t votes of one ballot. | A gateway that does not yet know of the loss has a second value chosen, and refuses to open it. The lookup then opens it: `query_in_flight_is_refused_once_a_loss_is_relayed` leaves that state. | Only votes from before the restart's epoch count. |
+| A lookup is a ballot. | It moves the votes above that epoch, so a second lookup fails. | Acceptors send shares of their vote under a ballot and a zero seed that derive from the lookup's seed. |
+| New IDs are refused for a lead in the member's store. | A member on old disks has an old lead, where 0.6.0 was safe through the others' reports. The disaster schedules have such IDs. | The range stays 61 s. After a loss each node tells its siblings the highest ID that it can have used, from memory, and IDs above all of them are exempt. |
+| Every restart is an alarm. | A decided ID with one vote left gets 410 inside the fault model. | Only after a crash of the gateway, without markers, and with a lookup that takes any value: `power_failure_with_a_lost_disk_keeps_an_answer_that_has_one_vote_left`. |
+| Write the position before each response, unsynced. | A write can block on a stalled volume, and a power cut loses it anyway. | The rule above covers kills and power cuts. |
+| Siblings exchange retired runs. | A replaced machine that restarts has a run that nobody has retired. | They also exchange the restart of their last loss. |
+| A full history drops its oldest incomplete restarts down to 16. | The last settled restart can be incomplete in every history, if its node lost its disk. Seed 86 of the system schedules found that false loss. | Only a full history drops any, and a gateway allows for it. |
+
 ## Attacks
 
 The independent reviewer of the design, a model, found no second answer, and confirmed the limits below. It found three outages that outlive their cause.
@@ -47,7 +62,7 @@ The independent reviewer of the design, a model, found no second answer, and con
 |---|---|
 | An aggregator once reports a huge position. Gateways save it, and never admit its replacement. | Fixed: a run under a later roster is always admitted. |
 | A second process of a node starts by mistake and is stopped. Gateways have retired the first, which notices only at a query's prepare. | Fixed: a ping that names another run makes the acceptor check its epoch, and so recover again. Meanwhile gateways show it as not voting. |
-| One aggregator forges a restart, which expires all earlier IDs. | Open, and in the threat model. A true restart from attested sources can be in only one running acceptor's history, so a majority cannot be required. That aggregator can already stop its committee. |
+| One aggregator forges a restart, which expires all earlier IDs. | Earlier answers now stay. The refusal is open, and in the threat model. A true restart from attested sources can be in only one running acceptor's history, so a majority cannot be required. That aggregator can already stop its committee. |
 
 A second reviewer, a model, named the forged loss too, and two windows of the second limit. A node without evidence can answer in the round trip before the first reports reach it, although the
 check at the opening usually wins that race. And nodes that crash with the aggregators forget their last 2 s of positions.
@@ -58,9 +73,10 @@ Each names two histories with the same inputs, which need different answers.
 
 | limit | the other history |
 |---|---|
-| Replaced machines still run as a majority, and a gateway that never heard their replacements reaches only them. | A partition from the minority, in which they must answer. Asking siblings first would stop a member with two nodes down. |
-| No running node of the member, and no two running members, remember a vote that the restored disks lack. | A power cut, or with empty disks a founding, both of which must serve at once. Syncing each answer at its gateway would add a sync to every query, and not help once that node is down. |
-| The clocks are behind after the loss, and all those nodes were down when the ID was used. | A loss at the time that the clocks show, after which the ID is new. |
+| Replaced machines still run as a majority, and a gateway reaches only them, and no sibling that has heard their replacements. | A partition from the minority and from the siblings, in which it must answer. Asking siblings first would stop a member with two nodes down. |
+| The member has lost its records, and no two running members remember a vote that the restored disks lack. | A power cut, or with empty disks a founding, both of which must serve. |
+| Every machine returns to one earlier state, and all clocks return to that time. | A power cut at that time, after which the ID is new. |
+| All member nodes crash within 2 s of an answer, and the disks return to a state in which a minority holds another, unchosen value for that ID. | That value was chosen, and one of its voters has lost its disk in the power cut. The fault model requires its answer. |
 | After a loss, a node refuses IDs until the latest time at which it has started, and during every period that wrong clocks have shown. | Those clocks were right, and the present ones are behind. |
 
 ## Checks

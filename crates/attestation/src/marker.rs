@@ -96,7 +96,7 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
     }
 
     /// A volume may have been used on another machine, or without this marker, and then restored to
-    /// any state of that time. It is ahead of the summary, yet not current.
+    /// any state of that time. The marker says nothing about it then, as after a reboot.
     fn bind_directory(&mut self, directory: &Path, binding_path: &Path) -> io::Result<()> {
         let mut binding = blake3::Hasher::new();
         if let Some((file, _)) = &self.file {
@@ -107,9 +107,9 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
         let binding = binding.finalize().to_hex();
         match fs::read(binding_path) {
             Ok(previous) if previous == binding.as_bytes() => return Ok(()),
-            Ok(_) if self.state == DiskState::Intact => {
-                self.update(|state, _| *state = DiskState::Unverified)?;
-            }
+            Ok(_) => self.update(|state, summary| {
+                (*state, *summary) = (DiskState::Unverified, T::default());
+            })?,
             // Release 0.3.0 wrote no binding.
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
@@ -202,7 +202,7 @@ mod tests {
             record_intact(other, data, 9);
             // The first read binds the directory again, which must not attest the second.
             for _ in 0..2 {
-                assert_eq!(read_marker(first, data), (DiskState::Unverified, 7));
+                assert_eq!(read_marker(first, data), (DiskState::Unverified, 0));
             }
         }
     }

@@ -28,6 +28,7 @@ use nilhaven_protocol::decision_store::{
     BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, LogMetadata, Marks, Sequence,
     hash_vote,
 };
+use nilhaven_protocol::log_history::LogPosition;
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::{Accepted, Proposal};
 use parking_lot::{Condvar, Mutex};
@@ -37,7 +38,7 @@ use crate::cache::ProposalCache;
 pub use crate::error::DecisionError;
 use crate::format::{Location, Record, encode_frame};
 use crate::log::{Log, QueuedRecord, Summary, get_first_live_bucket};
-use crate::marker::{LogMarker, verify_log};
+use crate::marker::{LogMarker, find_undamaged_position, verify_log};
 pub use crate::range_reader::DecisionReader;
 use crate::range_reader::read_bucket;
 use crate::writer::Writer;
@@ -92,6 +93,7 @@ pub struct DiskStore {
     vote_count: u64,
     metadata: LogMetadata,
     evidence: DiskEvidence,
+    undamaged_position: Option<LogPosition>,
     next_offset: u64,
     last_sequence: Sequence,
     max_queued_bytes: usize,
@@ -130,6 +132,7 @@ impl DiskStore {
         });
         let hasher = KeyHasher::default();
         let loaded = load::load_log(&log, &hasher)?;
+        let undamaged_position = find_undamaged_position(&log.marker.lock(), &loaded);
         let evidence = {
             let mut marker = log.marker.lock();
             verify_log(&mut marker, &loaded)?;
@@ -161,6 +164,7 @@ impl DiskStore {
             vote_count,
             metadata: loaded.metadata,
             evidence,
+            undamaged_position,
             next_offset: loaded.next_offset,
             last_sequence: 0,
             max_queued_bytes: options.max_queued_bytes,
@@ -343,6 +347,10 @@ impl DecisionStore for DiskStore {
 
     fn is_full(&self) -> io::Result<bool> {
         Ok(self.log.is_full()?)
+    }
+
+    fn get_undamaged_position(&self) -> Option<LogPosition> {
+        self.undamaged_position
     }
 
     fn get_evidence(&self) -> DiskEvidence {

@@ -18,7 +18,7 @@ use crate::format::{
     parse_segment_name,
 };
 use crate::log::{Log, RecordReader, Segment, Summary, get_first_live_bucket};
-use crate::marker::{DamagedSegment, HEADER_DIGEST, Integrity};
+use crate::marker::{DamagedSegment, HEADER_DIGEST, Integrity, LogPrefix};
 use crate::metadata::{MetadataFiles, load_metadata};
 use crate::segment_file::{is_skipped_error, read_segment_file};
 
@@ -28,6 +28,8 @@ pub(crate) struct LoadedLog {
     pub buckets: BTreeMap<u64, Bucket>,
     pub summary: Summary,
     pub integrity: Integrity,
+    /// What precedes the first damage that no recovery has repaired.
+    pub undamaged: LogPrefix,
     pub metadata: LogMetadata,
     pub metadata_files: MetadataFiles,
     /// A log offset beyond every existing segment.
@@ -84,10 +86,17 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
     let (mut metadata_files, metadata) = load_metadata(log)?;
     let mut summary = Summary::default();
     let mut integrity = Integrity::default();
+    let mut undamaged = LogPrefix::default();
     let mut next_offset = 0;
     let mut parts = BTreeMap::<u64, Vec<BucketBuilder>>::new();
-    for (base_offset, (segment, segment_integrity, builders)) in base_offsets.into_iter().zip(scans)
-    {
+    for (base_offset, scan) in base_offsets.into_iter().zip(scans) {
+        let Scan {
+            segment,
+            integrity: segment_integrity,
+            mut prefix,
+            builders,
+        } = scan;
+        let follows_damage = metadata_files.has_unrepaired_damage();
         summary.merge(&segment.summary);
         integrity.merge(segment_integrity);
         if segment_integrity.has_interior_damage {
@@ -95,6 +104,12 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
                 base_offset,
                 digest: segment.digest,
             });
+        }
+        if !metadata_files.has_unrepaired_damage() {
+            prefix.summary = segment.summary.clone();
+        }
+        if !follows_damage {
+            undamaged.merge(&prefix);
         }
         next_offset = base_offset + segment.length + 1;
         log.state.lock().segments.insert(base_offset, segment);
@@ -117,6 +132,7 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
         buckets: buckets.into_iter().collect(),
         summary,
         integrity,
+        undamaged,
         next_offset,
     })
 }
@@ -149,13 +165,22 @@ pub(crate) fn sync_and_evict(path: &Path) -> io::Result<()> {
     result
 }
 
+/// What one segment holds.
+struct Scan {
+    segment: Segment,
+    integrity: Integrity,
+    /// The part before any damage.
+    prefix: LogPrefix,
+    builders: BTreeMap<u64, BucketBuilder>,
+}
+
 /// Reads the segment that starts at the first of `offsets`, which end where the next segment starts.
 fn scan_segment(
     log: &Log,
     offsets: Range<u64>,
     marked_end_offset: u64,
     hasher: &KeyHasher,
-) -> Result<(Segment, Integrity, BTreeMap<u64, BucketBuilder>), DecisionError> {
+) -> Result<Scan, DecisionError> {
     let base_offset = offsets.start;
     let path = get_segment_path(&log.directory, base_offset);
     let (mut bytes, has_unreadable_blocks) =
@@ -184,6 +209,10 @@ fn scan_segment(
         }
     }
     let mut builders = BTreeMap::<u64, BucketBuilder>::new();
+    let mut prefix = LogPrefix {
+        summary: segment.summary.clone(),
+        vote_epoch: 0,
+    };
     let mut parser = FrameParser::new(bytes, base_offset);
     while let Some((location, record)) = parser.next() {
         integrity.add_term(
@@ -192,6 +221,9 @@ fn scan_segment(
         );
         integrity.has_interior_damage |= header.is_none() || parser.get_dropped_bytes() > 0;
         segment.summary.merge(&Summary::from_record(&record));
+        if !integrity.has_interior_damage && overlapping_bytes == 0 {
+            prefix.add_record(&record);
+        }
         let Some(StoredProposal { proposal, .. }) = record.into_proposal() else {
             continue;
         };
@@ -213,7 +245,12 @@ fn scan_segment(
         tracing::warn!(path = %path.display(), dropped_bytes, "dropping torn or corrupt decision records; recovery restores them from peers");
     }
     segment.digest = integrity.digest;
-    Ok((segment, integrity, builders))
+    Ok(Scan {
+        segment,
+        integrity,
+        prefix,
+        builders,
+    })
 }
 
 /// Returns the XOR of the hashes of those votes in bucket `number` that a later record replaces.

@@ -4,10 +4,13 @@ use std::io;
 
 use nilhaven_attestation::{DiskState, Marker};
 use nilhaven_protocol::decision_store::Marks;
+use nilhaven_protocol::log_history::LogPosition;
 use nilhaven_protocol::message::RecoveryEpochs;
 use serde::{Deserialize, Serialize};
 
+use crate::format::Record;
 use crate::load::LoadedLog;
+use crate::log::Summary;
 
 pub(crate) type LogMarker = Marker<SyncedLog>;
 
@@ -46,6 +49,51 @@ pub(crate) fn verify_log(marker: &mut LogMarker, loaded: &LoadedLog) -> io::Resu
         }
         (synced.end_offset, synced.digest) = (loaded.next_offset, loaded.integrity.digest);
     })
+}
+
+/// Returns the position before the damage in `loaded`, unless `marker` can tell whether that was synced.
+///
+/// A power cut can keep a later block of an unsynced write and lose an earlier one. Such a log is as good as one
+/// that ends at the damage, which gateways judge by its position. That counts no copies, so a vote must show that
+/// those of the last recovery precede the damage.
+pub(crate) fn find_undamaged_position(
+    marker: &LogMarker,
+    loaded: &LoadedLog,
+) -> Option<LogPosition> {
+    let LogPrefix {
+        summary,
+        vote_epoch,
+    } = &loaded.undamaged;
+    let recovery_epoch = loaded.metadata.recovery_epoch;
+    let has_marker =
+        marker.get_summary().end_offset > 0 || marker.get_state() == DiskState::Altered;
+    (!has_marker && *vote_epoch >= recovery_epoch.max(1)).then_some(LogPosition {
+        recovery_epoch,
+        watermark_ms: summary.marks.watermark_ms,
+        vote_count: summary.vote_count,
+    })
+}
+
+/// The first records of a segment or of a log.
+#[derive(Default)]
+pub(crate) struct LogPrefix {
+    pub summary: Summary,
+    /// The highest epoch of a vote.
+    pub vote_epoch: u32,
+}
+
+impl LogPrefix {
+    pub fn add_record(&mut self, record: &Record<'_>) {
+        self.summary.merge(&Summary::from_record(record));
+        if let Record::Proposal(proposal) = record {
+            self.vote_epoch = self.vote_epoch.max(proposal.ballot.epoch);
+        }
+    }
+
+    pub fn merge(&mut self, later: &Self) {
+        self.summary.merge(&later.summary);
+        self.vote_epoch = self.vote_epoch.max(later.vote_epoch);
+    }
 }
 
 /// A segment with interior damage. Opened segments get no more frames, so only further damage changes the digest.

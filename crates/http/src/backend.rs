@@ -498,6 +498,8 @@ pub struct ValidQuery {
     pub received_at: Instant,
     /// Whether the query must not be scored. An ID without an answer gets [`QueryError::Conflict`].
     pub is_retry_only: bool,
+    /// Whether a verdict gets [`QueryError::Conflict`] too, unless release 0.5.0 or an earlier one has decided it.
+    pub needs_former_format: bool,
     /// Whether a provisional refusal replaces a new verdict that would omit a member.
     pub requires_complete: bool,
     /// Whether the query has `"priority": "background"`.

@@ -50,6 +50,18 @@ pub(crate) fn check_usual_separators(
     }
 }
 
+/// Rejects a device whose `version_2` form has a letter case that release 0.5.0 did not accept.
+pub(crate) fn check_single_case(version_2: &str, canonical: &str) -> Result<(), InvalidIdentifier> {
+    let has_groups = version_2.contains(|c: char| !c.is_alphanumeric());
+    let is_upper_case = has_groups && version_2 == version_2.to_ascii_uppercase();
+    let is_lower_case = version_2 == version_2.to_ascii_lowercase();
+    if version_2 == canonical || is_lower_case || is_upper_case {
+        Ok(())
+    } else {
+        Err(InvalidIdentifier::DeviceLetterCase)
+    }
+}
+
 /// Returns `None` if the device ID `value` must match exactly.
 pub(crate) fn find_canonical_form(value: &str) -> Option<String> {
     let is_separator = |c: char| !c.is_alphanumeric();

@@ -77,14 +77,17 @@ const LABEL_PATTERN: &str = r"(?xi-u)^(?:
       \ ?[:=]\ ? [[:xdigit:]:-]{14,}
 )$";
 
-/// How programming languages and databases print a string, or a container of one. Several fields in
-/// brackets may be a composite fingerprint.
+/// How Python, SQL, Java, Swift, Scala and Rust print a string, or a container of one.
 const WRAPPER_PATTERN: &str = r"(?x)^(?:
       [buN] (?:'.+' | \x22.+\x22)
     | (?:Optional|Some|bytearray) \(.+\) | Optional \[.+\]
     | [\[(] ['\x22] [^'\x22]+ ['\x22] ,? [\])]
+)$";
+
+/// The wrappers that release 0.5.0 accepts. Several fields in brackets may be a composite fingerprint.
+const CONTAINER_PATTERN: &str = r"(?x)^(?:
     # Any constructor: `ObjectId(...)`, `uuid.UUID('...')`, `ARRAY['...']`. `Kiosk(17)` is a name.
-    | (?:new\ )? [A-Za-z_][A-Za-z_.:$]* (?: \(.{4,}\) | \[.{4,}\] | \{.{4,}\} )
+      (?:new\ )? [A-Za-z_][A-Za-z_.:$]* (?: \(.{4,}\) | \[.{4,}\] | \{.{4,}\} )
     # An array, tuple, set or object of one element.
     | [\[({<]+ [^\[\](){}<>,]* [0-9_-] [^\[\](){}<>,]* ,? [\])}>]+ | \{ [^,]+ \}
     # An XML element, a typed SQL literal, and Markdown's code span.
@@ -105,6 +108,13 @@ static ALTERATION_PATTERNS: LazyLock<[(Regex, InvalidIdentifier); 3]> = LazyLock
     .map(compile_rule)
 });
 
+static CONTAINER_RULE: LazyLock<[(Regex, InvalidIdentifier); 1]> = LazyLock::new(|| {
+    [compile_rule((
+        CONTAINER_PATTERN,
+        InvalidIdentifier::SeveralValues,
+    ))]
+});
+
 fn compile_rule((pattern, cause): (&str, InvalidIdentifier)) -> (Regex, InvalidIdentifier) {
     (Regex::new(pattern).expect("the pattern is valid"), cause)
 }
@@ -112,6 +122,7 @@ fn compile_rule((pattern, cause): (&str, InvalidIdentifier)) -> (Regex, InvalidI
 pub(crate) fn compile_patterns() {
     LazyLock::force(&PATTERNS);
     LazyLock::force(&ALTERATION_PATTERNS);
+    LazyLock::force(&CONTAINER_RULE);
 }
 
 fn check_patterns(
@@ -126,10 +137,23 @@ fn check_patterns(
 
 /// Rejects a `canonical` ID that has a label, a programming language's wrapper or an ellipsis.
 pub(crate) fn check_unaltered_id(canonical: &str) -> Result<(), InvalidIdentifier> {
+    check_special_characters(&*ALTERATION_PATTERNS, canonical)
+}
+
+/// Rejects a `canonical` ID in a constructor, a container or markup.
+pub(crate) fn check_not_wrapped(canonical: &str) -> Result<(), InvalidIdentifier> {
+    check_special_characters(&*CONTAINER_RULE, canonical)
+}
+
+/// Like [`check_patterns`], for `rules` that match no ID of only letters, digits and hyphens.
+fn check_special_characters(
+    rules: &[(Regex, InvalidIdentifier)],
+    canonical: &str,
+) -> Result<(), InvalidIdentifier> {
     if (canonical.bytes()).all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
         return Ok(());
     }
-    check_patterns(&*ALTERATION_PATTERNS, canonical)
+    check_patterns(rules, canonical)
 }
 
 /// Checks `canonical`, the preferred form of the unfolded text `spelling`.

@@ -50,6 +50,9 @@ pub enum InvalidIdentifier {
         "the device ID is an IMEI, MAC address, UUID or UDID with unusual separators; give its digits without separators"
     )]
     DeviceSeparators,
+    /// Only under [`Rules::Release0_5`](crate::Rules::Release0_5).
+    #[error("the hexadecimal device ID mixes upper and lower case; write it in one of them")]
+    DeviceLetterCase,
 
     #[error("the IBAN does not start with the code of a country that has IBANs")]
     IbanCountry,

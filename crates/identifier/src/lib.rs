@@ -50,6 +50,8 @@ pub const MAX_VALUE_BYTES: usize = 1024;
 pub enum Rules {
     /// The rules for new input.
     Current,
+    /// The rules for new input of release 0.5.0, on which the retries of its queries depend.
+    Release0_5,
     /// The rules for new input of release 0.4.0, on which the IDs of its imports depend.
     Release0_4,
     /// The rules for new input of release 0.3.0, on which the IDs of its imports depend.
@@ -73,7 +75,7 @@ impl Rules {
                 max_bytes: MAX_VALUE_BYTES,
             });
         }
-        let is_since_0_4 = matches!(self, Self::Current | Self::Release0_4);
+        let is_since_0_4 = matches!(self, Self::Current | Self::Release0_5 | Self::Release0_4);
         let is_new_input = is_since_0_4 || self == Self::Release0_3;
         if is_new_input && text::is_misdecoded_utf8(value) {
             return Err(InvalidIdentifier::MisdecodedText);
@@ -113,7 +115,7 @@ impl Rules {
                 _ => {}
             }
         }
-        if self == Self::Current {
+        if matches!(self, Self::Current | Self::Release0_5) {
             match identifier_type {
                 IdentifierType::Phone => {
                     phone::check_leading_zeros(&folded, parsed.value())?;
@@ -127,10 +129,16 @@ impl Rules {
                 IdentifierType::Device => {
                     if let Some(canonical) = device_forms::find_canonical_form(preferred.value()) {
                         device_forms::check_usual_separators(preferred.value(), &canonical)?;
+                        if self == Self::Release0_5 {
+                            device_forms::check_single_case(preferred.value(), &canonical)?;
+                        }
                     }
                     device_text::check_single_serial_number(preferred.value())?;
                     device_text::check_unaltered_id(preferred.value())?;
-                    placeholders::check_not_pending(preferred.value())?;
+                    if self == Self::Current {
+                        device_text::check_not_wrapped(preferred.value())?;
+                        placeholders::check_not_pending(preferred.value())?;
+                    }
                 }
                 IdentifierType::Ip => {
                     ip::check_single_host(spelling, preferred.value())?;

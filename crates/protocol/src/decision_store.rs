@@ -126,6 +126,12 @@ pub trait DecisionStore {
         })
     }
 
+    /// Returns the position before the first damaged record, if the store was opened as [`DiskState::Altered`] only
+    /// for such records, and all that its last recovery has copied precedes them.
+    fn get_undamaged_position(&self) -> Option<LogPosition> {
+        None
+    }
+
     /// Returns the marks last written, or the default for an empty store.
     fn get_marks(&self) -> Marks;
 

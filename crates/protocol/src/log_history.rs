@@ -5,8 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::time::Micros;
+
 /// The most restarts in a [`LogHistory`]. A member node that misses more cannot verify the log.
 pub const MAX_RESTARTS: usize = 64;
+/// A full history drops its oldest incomplete restart while it has more than this many, so that a recovery which
+/// keeps failing displaces few complete ones.
+const MAX_INCOMPLETE_RESTARTS: usize = MAX_RESTARTS / 4;
 
 /// How far a node's disk has got. Unless the disk is rolled back, it only rises. Positions sort by their fields, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +76,17 @@ pub struct Restart {
     pub is_complete: bool,
 }
 
+/// What running acceptors know of a [`Restart`] besides its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartAge {
+    /// The restart.
+    pub id: RestartId,
+    /// A lower bound on the monotonic time since its first round.
+    pub age: Micros,
+    /// Whether a quorum of its sources voted or had intact markers, and so had lost no vote.
+    pub has_markers: bool,
+}
+
 impl Restart {
     /// Returns whether the sources are distinct aggregator numbers.
     pub fn is_valid(&self) -> bool {
@@ -112,7 +128,21 @@ impl LogHistory {
             None => self.0.push(restart.clone()),
         }
         self.0.sort_by_key(|restart| restart.id);
-        self.0.drain(..self.0.len().saturating_sub(MAX_RESTARTS));
+        if self.0.len() > MAX_RESTARTS {
+            let incomplete = (0..self.0.len()).filter(|&index| !self.0[index].is_complete);
+            let has_excess = incomplete.clone().count() > MAX_INCOMPLETE_RESTARTS;
+            let index = incomplete.min().filter(|_| has_excess);
+            self.0.remove(index.unwrap_or(0));
+        }
+    }
+
+    /// Returns whether later restarts may have displaced the restart `id`. It may have been incomplete here, since
+    /// only the disk of its own node shows its end at first.
+    pub fn may_have_dropped(&self, id: RestartId) -> bool {
+        let incomplete = self.0.iter().filter(|restart| !restart.is_complete);
+        let later_count = incomplete.filter(|restart| restart.id > id).count();
+        self.0.len() == MAX_RESTARTS
+            && (id < self.0[0].id || later_count >= MAX_INCOMPLETE_RESTARTS)
     }
 
     /// Adds every restart of `other`.

@@ -67,6 +67,14 @@ impl From<Vec<Range<u64>>> for TimestampSet {
     }
 }
 
+impl From<Range<u64>> for TimestampSet {
+    fn from(range: Range<u64>) -> Self {
+        let mut set = Self::default();
+        set.insert_range(range);
+        set
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

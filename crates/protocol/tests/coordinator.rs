@@ -115,7 +115,7 @@ fn create_ping(time: Micros) -> MemberMessage {
         manifest_version: 1,
         is_responder_ready: true,
         known_run_id: None,
-        lost_timestamps: Default::default(),
+        suspect_ids: Default::default(),
     })
 }
 
@@ -147,6 +147,7 @@ fn create_query(number: usize) -> MemberQuery {
             successors: vec![0].into(),
             share_slacks: Default::default(),
             is_retry_only: false,
+            lookup_epoch: None,
             requires_complete: false,
             is_background: false,
         },

@@ -42,8 +42,13 @@ pub(crate) struct MemberProcess {
 }
 
 impl MemberProcess {
-    pub fn new(mut node: MemberNode, log_record: LogRecord, costs: Costs) -> Self {
-        node.restore_log_record(log_record.clone());
+    pub fn new(
+        mut node: MemberNode,
+        log_record: LogRecord,
+        node_count: usize,
+        costs: Costs,
+    ) -> Self {
+        node.restore_log_record(log_record.clone(), node_count);
         Self {
             log_record,
             next_save_at: 0,
@@ -105,6 +110,10 @@ impl MemberProcess {
         let is_urgent = |event| matches!(event, &MemberEvent::LogRecordChanged);
         if self.driver.events.iter().any(is_urgent) || now >= self.next_save_at {
             self.log_record = self.driver.node.create_log_record(now);
+            self.driver.node.handle_saved_log_record(&self.log_record);
+            if self.driver.events.iter().any(is_urgent) && self.driver.node.has_queries() {
+                output.timeout = now;
+            }
             self.next_save_at = now + LOG_RECORD_INTERVAL;
         }
         let find_overdue = |requests: &BTreeMap<_, (Request, Micros)>, timeout| {

@@ -99,6 +99,8 @@ impl Request {
             identifiers: self.list_indices().map(create_identifier).collect(),
             timeout: None,
             is_retry_only: self.is_retry_only,
+            needs_former_format: false,
+            lookup: None,
             requires_complete: self.requires_complete,
             is_background: self.is_background,
         }

@@ -170,3 +170,50 @@ fn corrupt_metadata_gives_the_previous_one_and_marks_the_log_as_altered() {
     );
     assert_eq!(machine.read_state(), DiskState::Altered);
 }
+
+#[test]
+fn damaged_log_without_a_marker_has_the_position_before_its_damage() {
+    for (recovery_epoch, has_marker, has_position) in
+        [(1, false, true), (2, false, false), (1, true, false)]
+    {
+        let mut machine = Machine::create();
+        let mut disk = machine.open_store();
+        (disk.store.write_metadata(create_metadata(recovery_epoch))).unwrap();
+        let synced_position = disk.store.get_position();
+        drop(disk);
+        let mut disk =
+            TestStore::open_with_marker(machine.data.path(), Some(machine.runtime.path()), 1 << 20);
+        for number in 1..3 {
+            disk.append_synced(&create_proposal(1, [create_key(19_000, number)]));
+        }
+        drop(disk);
+        edit_file(machine.list_segments().last().unwrap(), |bytes| {
+            bytes[HEADER_BYTES + 20] ^= 1
+        });
+        if !has_marker {
+            machine.runtime = tempdir().unwrap();
+        }
+        let disk = machine.open_store();
+        assert_eq!(disk.store.get_evidence().state, DiskState::Altered);
+        // No vote shows that the copies of a recovery in epoch 2 precede the damage.
+        let expected = synced_position.filter(|_| has_position);
+        assert_eq!(disk.store.get_undamaged_position(), expected);
+    }
+}
+
+#[test]
+fn log_that_has_expired_segments_on_another_host_is_not_altered_on_its_first() {
+    let mut machine = Machine::create();
+    let first_runtime = std::mem::replace(&mut machine.runtime, tempdir().unwrap());
+    let (mut disk, first_segment) = (machine.open_store(), machine.list_segments().remove(0));
+    let marks = Marks {
+        epoch: 1,
+        watermark_ms: 18_000,
+    };
+    disk.store.write_marks(marks).unwrap();
+    disk.append_synced(&create_proposal(1, [create_key(30_000, 0)]));
+    drop(disk);
+    assert!(!first_segment.exists());
+    machine.runtime = first_runtime;
+    assert_eq!(machine.read_state(), DiskState::Unverified);
+}

@@ -52,10 +52,26 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         body: &[u8],
         received_at: Instant,
     ) -> Result<Response, Rejection> {
-        let prepared = self.prepare_query(body, received_at)?;
+        let prepared = match self.prepare_query(body, received_at) {
+            Ok(prepared) => prepared,
+            Err(rejection) => {
+                return (Box::pin(self.retry_under_former_rules(body, received_at)).await)
+                    .ok_or(rejection);
+            }
+        };
         let outcome = match prepared.admission {
-            Ok(query) => (self.run_query(query, body).await)
-                .map_err(|error| reject_query(error, prepared.timestamp_field))?,
+            Ok(query) => match self.run_query(query, body).await {
+                Ok(outcome) => outcome,
+                Err(error) => {
+                    let former = match error {
+                        QueryError::Conflict => {
+                            Box::pin(self.retry_under_former_rules(body, received_at)).await
+                        }
+                        _ => None,
+                    };
+                    return former.ok_or_else(|| reject_query(error, prepared.timestamp_field));
+                }
+            },
             Err(refusal) => refusal,
         };
         self.record_outcome(&outcome, prepared.is_background, received_at);
@@ -136,6 +152,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
                 deadline: validate_deadline(request.deadline_ms).unwrap_or_default(),
                 received_at,
                 is_retry_only: true,
+                needs_former_format: false,
                 requires_complete: false,
                 is_background: is_background(&request),
             };
@@ -145,6 +162,43 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             }
         }
         Err(QueryError::Conflict)
+    }
+
+    /// Returns the answer that release 0.5.0 has given, if it accepts other identifiers of the request than this release.
+    ///
+    /// An answer of this release does not count, since a corrected query could match the uncorrected one.
+    async fn retry_under_former_rules(
+        &self,
+        body: &[u8],
+        received_at: Instant,
+    ) -> Option<Response> {
+        let request: QueryRequest<&RawValue> = parse_json(body).ok()?;
+        let (mut skipped, mut now_skipped) = (Vec::new(), Vec::new());
+        let identifiers = normalize_query(&request, Rules::Release0_5, &mut skipped).ok()?;
+        let has_same_entries = normalize_query(&request, Rules::Current, &mut now_skipped).is_ok()
+            && (skipped.iter().map(|entry| entry.0)).eq(now_skipped.iter().map(|entry| entry.0));
+        if has_same_entries || (request.query_id.is_none() && request.payment_id.is_none()) {
+            return None;
+        }
+        let query = ValidQuery {
+            query_id: (self
+                .resolver
+                .resolve_query_id(&request, || self.backend.get_unix_ms()))
+            .ok()?,
+            identifiers,
+            deadline: validate_deadline(request.deadline_ms).ok()?,
+            received_at,
+            is_retry_only: true,
+            needs_former_format: true,
+            requires_complete: false,
+            is_background: is_background(&request),
+        };
+        let (query_id, is_background) = (query.query_id, query.is_background);
+        let outcome = self.backend.query(query).await.ok()?;
+        self.record_outcome(&outcome, is_background, received_at);
+        Some(create_json_response(&build_response(
+            query_id, outcome, skipped,
+        )))
     }
 
     fn prepare_query(&self, body: &[u8], received_at: Instant) -> Result<PreparedQuery, Rejection> {
@@ -167,8 +221,9 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             Some(refusal) => Err(refusal),
             None => Ok(ValidQuery {
                 query_id,
-                identifiers: normalize_query(&request, &mut skipped)?,
+                identifiers: normalize_query(&request, Rules::Current, &mut skipped)?,
                 is_retry_only: false,
+                needs_former_format: false,
                 requires_complete: request.require_complete == Some(true),
                 is_background,
                 deadline,
@@ -227,14 +282,14 @@ type SkippedIdentifiers = Vec<(usize, FieldError)>;
 /// Returns at least one valid identifier, and appends those that it skips to `skipped`.
 fn normalize_query(
     request: &QueryRequest<&RawValue>,
+    rules: Rules,
     skipped: &mut SkippedIdentifiers,
 ) -> Result<Vec<NormalizedIdentifier>, FieldError> {
     check_identifier_count(request.identifiers.len(), MAX_QUERY_IDENTIFIERS)?;
     let mut valid = Vec::with_capacity(request.identifiers.len());
     for (index, entry) in request.identifiers.iter().enumerate() {
         let parsed = parse_array_entry(entry, "identifiers", index);
-        match parsed.and_then(|identifier| normalize_identifier(&identifier, index, Rules::Current))
-        {
+        match parsed.and_then(|identifier| normalize_identifier(&identifier, index, rules)) {
             Ok(identifier) => valid.push(identifier),
             Err(error) if request.skip_invalid == Some(true) => skipped.push((index, error)),
             Err(error) => return Err(error),

@@ -39,6 +39,8 @@ pub struct MockBackend {
     pub decided_identifier_count: Mutex<Option<usize>>,
     /// If set, a query with other identifiers conflicts.
     pub decided_identifiers: Mutex<Option<Vec<nilhaven_api::NormalizedIdentifier>>>,
+    /// Whether release 0.5.0 has decided those.
+    pub has_former_format: Mutex<bool>,
     /// Queries do not complete while a test holds the write lock.
     pub query_lock: RwLock<()>,
     pub completed_query_count: Mutex<usize>,
@@ -168,8 +170,9 @@ impl MemberBackend for MockBackend {
     }
 
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
-        if (self.decided_identifier_count.lock())
-            .is_some_and(|count| count != query.identifiers.len())
+        if (query.needs_former_format && !*self.has_former_format.lock())
+            || (self.decided_identifier_count.lock())
+                .is_some_and(|count| count != query.identifiers.len())
             || (self.decided_identifiers.lock().as_ref())
                 .is_some_and(|decided| *decided != query.identifiers)
         {

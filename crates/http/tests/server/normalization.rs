@@ -85,3 +85,32 @@ async fn an_identical_retry_gets_the_answer_of_an_earlier_normalization_version(
         assert_eq!(query_devices(&node, &[UDID, "'d-18"]).await.0, 409);
     }
 }
+
+#[tokio::test]
+async fn a_retry_gets_the_answer_of_release_0_5_0_to_values_whose_validity_has_changed() {
+    let node = TestNode::start_member().await;
+    let (wrapped, mixed_case) = ("{fp_81aa77c2}", "00008030-001A2b3c4D5E6F7a");
+    for (device, skips_invalid, is_skipped, new_status) in [
+        (wrapped, false, false, 422),
+        (wrapped, true, false, 409),
+        (mixed_case, true, true, 409),
+    ] {
+        let mut query = create_device_query("d-17", COMMITTEE_UNIX_MS);
+        query["skip_invalid"] = skips_invalid.into();
+        let identifiers = query["identifiers"].as_array_mut().unwrap();
+        identifiers.push(json!({"type": "device", "value": device}));
+        let forms = ["d-17", device]
+            .map(|value| Rules::Release0_5.normalize(IdentifierType::Device, value, None));
+        assert_eq!(forms[1].is_err(), is_skipped);
+        *node.backend.decided_identifiers.lock() = Some(forms.into_iter().flatten().collect());
+
+        *node.backend.has_former_format.lock() = true;
+        let reply = node.send_request(ROUTE, &query).await;
+        assert_eq!(reply.status, 200, "{device}");
+        let body: Value = reply.parse_json();
+        assert_eq!(body["identifiers"][1].get("error").is_some(), is_skipped);
+        // The same identifiers were decided by this release, so the request is a corrected one.
+        *node.backend.has_former_format.lock() = false;
+        assert_eq!(node.send_request(ROUTE, &query).await.status, new_status);
+    }
+}

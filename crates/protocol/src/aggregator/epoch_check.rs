@@ -84,7 +84,9 @@ impl EpochCheck {
                 SyncEpoch(epoch, _) => (epoch, false),
                 _ => (0, false),
             },
-            AcceptorMessage::RecoveryReply { .. } => (0, false),
+            AcceptorMessage::RecoveryReply { .. }
+            | AcceptorMessage::Lookup(_)
+            | AcceptorMessage::Release(..) => (0, false),
         };
         if epoch <= self.confirmed_epoch {
             return Some(message);

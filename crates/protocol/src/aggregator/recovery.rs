@@ -341,7 +341,7 @@ impl Recovery {
                     return Ok(());
                 }
             }
-            (Request::ReadWatermark, Reply::Watermark(watermark_ms, source_metadata)) => {
+            (Request::ReadWatermark, Reply::Watermark(watermark_ms, source_metadata, ages)) => {
                 // A copy would stop this acceptor too. The round expires instead, and the next attempt avoids the source.
                 let local_ms = registers.store.get_marks().watermark_ms;
                 // While the clock is unknown, only the local watermark can justify the reply.
@@ -354,6 +354,9 @@ impl Recovery {
                 registers.update_metadata(|metadata| metadata.fences.merge(fences, newest))?;
                 if !self.is_asking_older_committee() {
                     registers.update_metadata(|metadata| metadata.merge(&source_metadata))?;
+                    for age in ages {
+                        registers.restart_ages.merge_age(age, now);
+                    }
                 }
             }
             _ => return Ok(()),
@@ -511,6 +514,12 @@ impl Recovery {
         self.epoch = (recovery_epochs.fold(self.get_highest_epoch(), u32::max)).saturating_add(1);
         let voting = self.find_sources(|_, state| state.is_voting);
         self.restart = (!self.is_quorum(voting)).then(|| self.create_restart());
+        if let Some(restart) = &self.restart {
+            let attested =
+                self.find_sources(|_, state| state.attestation == Some(Attestation::Marker));
+            let has_markers = self.is_quorum((voting | attested) & !superseded);
+            (registers.restart_ages).insert_restart(restart.id, has_markers, now);
+        }
         if superseded == 0 {
             let request = RecoveryRequest::SyncEpoch(self.epoch, self.restart.clone());
             self.start_round(request, self.get_source_bits(), now);

@@ -9,6 +9,7 @@ use super::registers::Registers;
 use crate::decision_store::{BucketSnapshot, DecisionStore, DiskState};
 use crate::message::{AcceptorMessage, Outbox, RecoveryReply, RecoveryRequest, SourceState};
 use crate::query::QueryKey;
+use crate::time::Micros;
 use crate::value::Proposal;
 
 /// A page ends with the bucket that takes it to this many values. Live frames wait behind a page on
@@ -54,6 +55,7 @@ pub(super) fn answer_request<S: DecisionStore>(
     request: &RecoveryRequest,
     is_voting: bool,
     manifest_version: u32,
+    now: Micros,
 ) -> io::Result<Answer> {
     let marks = registers.store.get_marks();
     let read_epoch = |registers: &mut Registers<S>| {
@@ -72,8 +74,10 @@ pub(super) fn answer_request<S: DecisionStore>(
                 .attestor
                 .get_attestation(&registers.store, manifest_version),
             recovery_epochs: registers.attestor.get_recovery_epochs(),
-            position: (registers.store.get_position())
-                .filter(|_| registers.store.get_evidence().state != DiskState::Altered),
+            position: match registers.store.get_evidence().state {
+                DiskState::Altered => registers.store.get_undamaged_position(),
+                _ => registers.store.get_position(),
+            },
         })
     };
     Ok(Answer::Reply(match request {
@@ -117,7 +121,9 @@ pub(super) fn answer_request<S: DecisionStore>(
             )));
         }
         RecoveryRequest::ReadWatermark => {
-            RecoveryReply::Watermark(marks.watermark_ms, registers.store.get_metadata())
+            let metadata = registers.store.get_metadata();
+            let ages = registers.restart_ages.list_ages(&metadata.history, now);
+            RecoveryReply::Watermark(marks.watermark_ms, metadata, ages)
         }
     }))
 }

@@ -6,12 +6,13 @@ use std::io;
 use foldhash::HashMap;
 
 use super::attestation::Attestor;
+use super::restart_ages::RestartAges;
 use crate::decision_store::{DecisionStore, LogMetadata, Marks, Sequence};
 use crate::message::{Prepare, PrepareKind, Promise, PromiseException};
 use crate::query::QueryKey;
 use crate::time::{Micros, SECOND};
 use crate::timing::QUERY_DEADLINE;
-use crate::value::{Ballot, Proposal};
+use crate::value::{Accepted, Ballot, Proposal};
 
 /// How long a promise keeps other coordinators out, unless they preempt.
 const IN_FLIGHT_TIME: Micros = QUERY_DEADLINE;
@@ -23,13 +24,14 @@ struct PromisedBallot {
     ballot: Ballot,
     promised_at: Micros,
     /// Whether its coordinator proposes no new value, so that no other needs to wait for it.
-    is_retry_only: bool,
+    is_released: bool,
 }
 
 /// All registers of one acceptor.
 pub(super) struct Registers<S> {
     pub store: S,
     pub attestor: Attestor,
+    pub restart_ages: RestartAges,
     /// Promises that are higher than the register's accepted ballot. They need no disk: after a
     /// restart the acceptor votes only in an epoch that it has never acted in.
     promises: HashMap<QueryKey, PromisedBallot>,
@@ -49,6 +51,7 @@ impl<S: DecisionStore> Registers<S> {
     pub fn new(store: S) -> Self {
         Self {
             attestor: Attestor::new(&store),
+            restart_ages: RestartAges::default(),
             store,
             promises: HashMap::default(),
             floor: Ballot::default(),
@@ -157,7 +160,7 @@ impl<S: DecisionStore> Registers<S> {
         );
         let is_in_flight_elsewhere = promised.is_some_and(|promise| {
             promise.ballot.incarnation != ballot.incarnation
-                && !promise.is_retry_only
+                && !promise.is_released
                 && now < promise.promised_at + IN_FLIGHT_TIME
         });
         if ballot < highest || (is_in_flight_elsewhere && prepare.kind != PrepareKind::Preempting) {
@@ -166,10 +169,28 @@ impl<S: DecisionStore> Registers<S> {
         let promise = PromisedBallot {
             ballot,
             promised_at: now,
-            is_retry_only: prepare.kind == PrepareKind::RetryOnly,
+            is_released: prepare.kind == PrepareKind::RetryOnly,
         };
         self.promises.insert(*key, promise);
         Ok(accepted.map(PromiseException::Accepted))
+    }
+
+    /// Lets other coordinators prepare `keys` at once, if the coordinator of `ballot` holds their promises.
+    pub fn release_promises(&mut self, ballot: Ballot, keys: &[QueryKey]) {
+        for key in keys {
+            if let Some(promise) = self.promises.get_mut(key) {
+                promise.is_released |=
+                    promise.ballot.incarnation == ballot.incarnation && promise.ballot <= ballot;
+            }
+        }
+    }
+
+    /// Returns the unexpired value of `key`, unless it is only a copy.
+    pub fn get_vote(&self, key: &QueryKey) -> io::Result<Option<Accepted>> {
+        if self.is_expired(key) || self.store.is_copy(key)? {
+            return Ok(None);
+        }
+        self.store.get(key)
     }
 
     fn get_highest_ballot(&self, promised: Option<Ballot>, accepted: Option<Ballot>) -> Ballot {

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::registers::Registers;
+use super::restart_ages::RestartAges;
 use crate::decision_store::{DecisionStore, Sequence};
-use crate::log_history::{LogHistory, LogPosition, RunPosition, get_run_id};
+use crate::log_history::{LogHistory, RunPosition, get_run_id};
 use crate::message::LogStatus;
 use crate::time::Micros;
 
@@ -15,6 +16,7 @@ pub(super) struct SyncedLog {
     pub synced: RunPosition,
     /// As it was at the end of the recovery.
     history: Arc<LogHistory>,
+    restart_ages: Arc<RestartAges>,
     recovered_at: Micros,
 }
 
@@ -24,13 +26,19 @@ impl SyncedLog {
         &self,
         known_run_id: Option<u32>,
         has_all_reports: bool,
+        has_min_reports: bool,
         now: Micros,
     ) -> LogStatus {
+        let history = (known_run_id != Some(self.synced.run_id)).then(|| self.history.clone());
         LogStatus {
             synced: self.synced,
             run_age: now.saturating_sub(self.recovered_at),
             has_all_reports,
-            history: (known_run_id != Some(self.synced.run_id)).then(|| self.history.clone()),
+            has_min_reports,
+            restart_ages: (history.as_ref()).map_or(Vec::new(), |history| {
+                self.restart_ages.list_ages(history, now)
+            }),
+            history,
         }
     }
 }
@@ -43,14 +51,15 @@ pub(super) struct RunLog {
 }
 
 impl RunLog {
-    /// `position` is that after the recovery's last write, which must be synced.
-    pub fn new(incarnation: u64, position: LogPosition, history: LogHistory, now: Micros) -> Self {
+    /// The last write of `registers` must be that of the recovery, and synced.
+    pub fn new(incarnation: u64, registers: &Registers<impl DecisionStore>, now: Micros) -> Self {
         let log = SyncedLog {
             synced: RunPosition {
                 run_id: get_run_id(incarnation),
-                position,
+                position: registers.store.get_position().unwrap_or_default(),
             },
-            history: Arc::new(history),
+            history: Arc::new(registers.store.get_metadata().history),
+            restart_ages: Arc::new(registers.restart_ages.clone()),
             recovered_at: now,
         };
         Self {

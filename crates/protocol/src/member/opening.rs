@@ -9,10 +9,10 @@ use smallvec::SmallVec;
 use super::conflicts::Vote;
 use super::links::AggregatorAddress;
 use crate::consortium::Versions;
-use crate::message::{QueryShares, Rejection};
+use crate::message::{NodeBits, QueryShares, Rejection};
 use crate::query::{Fingerprint, PerIdentifier, QueryKey};
 use crate::tally::{Tally, decide_verdict};
-use crate::value::MemberCounts;
+use crate::value::{Ballot, MemberCounts};
 
 /// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
 const MAX_BALLOTS_PER_ACCEPTOR: usize = 16;
@@ -49,6 +49,14 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// Returns whether the outcome is that of an opened value.
+    pub(super) fn is_final(&self) -> bool {
+        matches!(
+            self,
+            Self::Verdict { .. } | Self::TooFewResponders { .. } | Self::Conflict
+        )
+    }
+
     /// Returns whether an opened sum is impossible or tampered, which an audit may explain.
     pub(super) fn has_invalid_sum(&self) -> bool {
         match self {
@@ -67,6 +75,12 @@ pub(super) struct Opening {
     tokens: PerIdentifier<Token>,
     committee: u8,
     shares: SmallVec<[(u8, QueryShares); 3]>,
+    /// If set, only the votes of lower epochs count.
+    pub end_epoch: Option<u32>,
+    /// See [`Query::needs_former_format`](super::Query::needs_former_format).
+    pub needs_former_format: bool,
+    /// The acceptors that have no such vote.
+    abstainers: NodeBits,
 }
 
 impl Opening {
@@ -77,7 +91,38 @@ impl Opening {
             tokens: tokens.into(),
             committee,
             shares: SmallVec::new(),
+            end_epoch: None,
+            needs_former_format: false,
+            abstainers: 0,
         }
+    }
+
+    /// Records that `acceptor` has no vote below [`Self::end_epoch`].
+    pub fn add_abstainer(&mut self, acceptor: AggregatorAddress) {
+        self.abstainers |=
+            NodeBits::from(acceptor.committee == self.committee) << acceptor.aggregator;
+    }
+
+    /// Returns whether no ballot below [`Self::end_epoch`] can have a quorum, whatever the remaining acceptors reply.
+    pub fn is_lookup_exhausted(&self, aggregator_count: usize) -> bool {
+        let replied = (self.shares.iter()).fold(self.abstainers, |bits, vote| bits | 1 << vote.0);
+        // Each lookup gives a ballot another incarnation.
+        let count_voters = |ballot: Ballot| {
+            let votes = (self.shares.iter()).filter(|(_, vote)| {
+                (vote.ballot.epoch, vote.ballot.round) == (ballot.epoch, ballot.round)
+            });
+            votes
+                .fold(0 as NodeBits, |bits, vote| bits | 1 << vote.0)
+                .count_ones() as usize
+        };
+        let max_count = self
+            .shares
+            .iter()
+            .map(|(_, vote)| count_voters(vote.ballot))
+            .max();
+        let remaining_count = aggregator_count.saturating_sub(replied.count_ones() as usize);
+        self.end_epoch.is_some()
+            && 2 * (max_count.unwrap_or(0) + remaining_count) <= aggregator_count
     }
 
     pub fn has_shares(&self) -> bool {
@@ -124,7 +169,11 @@ impl Opening {
         let is_duplicate = |(aggregator, earlier): &(u8, QueryShares)| {
             *aggregator == acceptor.aggregator && earlier.ballot == shares.ballot
         };
-        if acceptor.committee != self.committee || self.shares.iter().any(is_duplicate) {
+        let is_too_new = (self.end_epoch).is_some_and(|epoch| shares.ballot.epoch >= epoch);
+        if acceptor.committee != self.committee
+            || is_too_new
+            || self.shares.iter().any(is_duplicate)
+        {
             return None;
         }
         let is_from_acceptor = |vote: &(u8, QueryShares)| vote.0 == acceptor.aggregator;
@@ -151,6 +200,9 @@ impl Opening {
         let Some(counts) = shares.counts else {
             return Some(Outcome::TooFewResponders { min_responders });
         };
+        if self.needs_former_format && shares.has_flags {
+            return Some(Outcome::Conflict);
+        }
         if counts.live < min_responders || shares.shares.len() != self.tokens.len() {
             return Some(Outcome::InvalidValue);
         }
@@ -195,7 +247,6 @@ mod tests {
     use super::*;
     use crate::consortium::{Consortium, Version};
     use crate::query::QueryId;
-    use crate::value::Ballot;
 
     #[test]
     fn shares_of_many_ballots_are_bounded_and_displace_no_other_acceptor() {

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{BatchReply, BatchRequest, MessageError, packed, require};
 use crate::fence::{FenceReply, FenceRequest, FenceTag, MAX_FENCE_TAGS};
-use crate::log_history::{LogHistory, RunPosition};
+use crate::log_history::{LogHistory, MAX_RESTARTS, RestartAge, RunPosition};
 use crate::query::{Fingerprint, MAX_IDENTIFIERS, PerIdentifier, QueryId};
+use crate::suspect_ids::SuspectIds;
 use crate::time::{Micros, Now};
-use crate::timestamp_set::TimestampSet;
 use crate::timing::Schedule;
 use crate::value::{Ballot, MemberCounts};
 
@@ -95,6 +95,8 @@ pub enum AggregatorMessage {
         /// The cause.
         rejection: Rejection,
     },
+    /// The sender's acceptor has no vote that answers the [`Submit::lookup_epoch`] of this query.
+    NoVote(QueryId),
     /// Answers [`MemberMessage::Fence`].
     Fence(FenceReply),
     /// The median of the members' [`MemberMessage::ObservedTime`], or else of their provisional times, if any.
@@ -143,8 +145,8 @@ pub struct Ping {
     pub is_responder_ready: bool,
     /// The last run of the receiver's acceptor whose history the sender has checked. `None` while a loss is undated.
     pub known_run_id: Option<u32>,
-    /// The timestamps of the query IDs whose values the sender has found that this committee may have lost.
-    pub lost_timestamps: TimestampSet,
+    /// The query IDs whose values the sender has found that this committee may have lost.
+    pub suspect_ids: SuspectIds,
 }
 
 /// What a member node needs to know of an aggregator node.
@@ -180,8 +182,8 @@ pub struct Status {
     pub budget_use: Option<BudgetPercents>,
     /// The sender's decision log, once its acceptor has recovered.
     pub log: Option<LogStatus>,
-    /// The [`Ping::lost_timestamps`] of the receiver's own member, and those that any two members share.
-    pub lost_timestamps: TimestampSet,
+    /// The [`Ping::suspect_ids`] of the receiver's own member, and the losses that any two members share.
+    pub suspect_ids: SuspectIds,
 }
 
 /// What a member node needs to know of an acceptor's decision log.
@@ -191,10 +193,14 @@ pub struct LogStatus {
     pub synced: RunPosition,
     /// The time since the run's recovery.
     pub run_age: Micros,
-    /// Whether every member and linked node has checked this run, so that [`Status::lost_timestamps`] has their reports.
+    /// Whether every member and linked node has checked this run, so that [`Status::suspect_ids`] has their reports.
     pub has_all_reports: bool,
+    /// Whether at least k members have.
+    pub has_min_reports: bool,
     /// The history at the end of that recovery, unless the receiver knows the run.
     pub history: Option<Arc<LogHistory>>,
+    /// The known ages of the restarts in `history`.
+    pub restart_ages: Vec<RestartAge>,
 }
 
 /// How many percent of its OPRF budgets a member has used at one aggregator node.
@@ -248,6 +254,8 @@ pub struct Submit {
     pub sealed_tokens: PerIdentifier<SealedToken>,
     /// Whether only an earlier value of the query ID may be opened. Members never score such a query.
     pub is_retry_only: bool,
+    /// The epoch of a [`Lookup::VotedBefore`](crate::suspect_ids::Lookup::VotedBefore), which needs no ballot.
+    pub lookup_epoch: Option<u32>,
     /// Whether the coordinator rejects the query instead of proposing sums that omit a member. A value
     /// that the ID already has is opened all the same.
     pub requires_complete: bool,
@@ -347,7 +355,8 @@ impl AggregatorMessage {
             Self::Status(status) => {
                 let history = status.log.as_ref().and_then(|log| log.history.as_deref());
                 require(
-                    history.is_none_or(LogHistory::is_valid),
+                    history.is_none_or(LogHistory::is_valid)
+                        && (status.log.iter()).all(|log| log.restart_ages.len() <= MAX_RESTARTS),
                     "a status has over 64 restarts, or one with invalid sources",
                 )?;
                 validate_schedule(status.schedule)?;
@@ -364,6 +373,7 @@ impl AggregatorMessage {
             Self::Batch(request) => request.validate(),
             Self::Evaluated { .. }
             | Self::Rejected { .. }
+            | Self::NoVote(_)
             | Self::MembersTime(_)
             | Self::MajorityTime(_)
             | Self::OpeningMargin(_) => Ok(()),

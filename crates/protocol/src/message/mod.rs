@@ -19,7 +19,7 @@ pub use peer_link::*;
 pub use sibling_link::*;
 
 /// The ALPN name of the wire format. Nodes with different names refuse each other.
-pub const WIRE_PROTOCOL: &str = "nilhaven-query/5";
+pub const WIRE_PROTOCOL: &str = "nilhaven-query/6";
 
 /// The longest message to or from a member node, other than a manifest. Decoding can take 50 times a
 /// message's size.
@@ -124,7 +124,10 @@ impl Message {
             Self::Member(_) | Self::Aggregator(_) | Self::Coordinator(_) | Self::Sibling(_) => true,
             Self::Acceptor(message) => matches!(
                 message,
-                AcceptorMessage::Prepare(_) | AcceptorMessage::Accept(_)
+                AcceptorMessage::Prepare(_)
+                    | AcceptorMessage::Accept(_)
+                    | AcceptorMessage::Lookup(_)
+                    | AcceptorMessage::Release(..)
             ),
             Self::Manifest(_) => false,
         }

@@ -10,7 +10,7 @@ use super::{
     require,
 };
 use crate::decision_store::{BucketDigest, LogMetadata};
-use crate::log_history::{LogPosition, Restart};
+use crate::log_history::{LogPosition, MAX_RESTARTS, Restart, RestartAge};
 use crate::query::{MAX_IDENTIFIERS, QueryKey};
 use crate::time::{Micros, Now};
 use crate::timing::Schedule;
@@ -64,6 +64,65 @@ pub enum AcceptorMessage {
         /// The answer.
         reply: RecoveryReply,
     },
+    /// Asks for the shares of an earlier vote, and changes nothing.
+    Lookup(VoteLookup),
+    /// The sender proposes nothing for these registers in any ballot up to this one, so no other coordinator needs to wait for it.
+    Release(Ballot, Vec<QueryKey>),
+}
+
+/// Asks every acceptor to send a gateway the shares of its vote on one register, or [`super::AggregatorMessage::NoVote`].
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteLookup {
+    /// See [`AcceptorMessage::is_from_older_roster`].
+    pub roster: u32,
+    /// The register.
+    pub key: QueryKey,
+    /// The gateway's number within its member.
+    pub node: u8,
+    /// Only a vote in a lower epoch counts.
+    pub end_epoch: u32,
+    /// Takes the role of [`Accept::zero_seed`].
+    pub seed: [u8; 32],
+    /// See [`Accept::proposed_at_ms`].
+    pub sent_at_ms: u16,
+}
+
+impl VoteLookup {
+    /// Returns the ballot and the zero seed of the shares of a vote in `ballot`.
+    ///
+    /// Two acceptors get the same ones exactly if they have voted in one ballot. Their shares therefore open only
+    /// a chosen value, and never combine with those of another lookup.
+    pub fn derive_ballot(&self, ballot: Ballot) -> (Ballot, [u8; 32]) {
+        let mut output = blake3::Hasher::new_keyed(&self.seed)
+            .update(b"nilhaven lookup 1")
+            .update(&ballot.epoch.to_le_bytes())
+            .update(&ballot.round.to_le_bytes())
+            .update(&ballot.incarnation.to_le_bytes())
+            .finalize_xof();
+        let (mut zero_seed, mut incarnation) = ([0; 32], [0; 8]);
+        output.fill(&mut zero_seed);
+        output.fill(&mut incarnation);
+        let incarnation = u64::from_le_bytes(incarnation);
+        (
+            Ballot {
+                incarnation,
+                ..ballot
+            },
+            zero_seed,
+        )
+    }
+}
+
+impl std::fmt::Debug for VoteLookup {
+    /// Omits `seed`.
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("VoteLookup")
+            .field("key", &self.key)
+            .field("node", &self.node)
+            .field("end_epoch", &self.end_epoch)
+            .finish_non_exhaustive()
+    }
 }
 
 /// An aggregator node's state, as its peers need it.
@@ -293,8 +352,8 @@ pub enum RecoveryReply {
         /// The key at which the next page starts, if requested values remain.
         resume_from: Option<QueryKey>,
     },
-    /// The acceptor's watermark, in Unix milliseconds, and its metadata.
-    Watermark(u64, LogMetadata),
+    /// The acceptor's watermark, in Unix milliseconds, its metadata, and the ages of the restarts in that.
+    Watermark(u64, LogMetadata, Vec<RestartAge>),
     /// A page of the acceptor's buckets that is not the last.
     PartialBuckets(Vec<BucketDigest>),
 }
@@ -380,11 +439,11 @@ impl AcceptorMessage {
     /// intersect those that include the replacement.
     pub fn is_from_older_roster(&self, local_roster: u32) -> bool {
         match self {
-            Self::Prepare(Prepare { roster, .. }) | Self::RecoveryRequest { roster, .. } => {
-                *roster < local_roster
-            }
+            Self::Prepare(Prepare { roster, .. })
+            | Self::Lookup(VoteLookup { roster, .. })
+            | Self::RecoveryRequest { roster, .. } => *roster < local_roster,
             Self::Accept(accept) => accept.roster < local_roster,
-            Self::RecoveryReply { .. } => false,
+            Self::RecoveryReply { .. } | Self::Release(..) => false,
         }
     }
 
@@ -394,6 +453,8 @@ impl AcceptorMessage {
         match self {
             Self::Prepare(_)
             | Self::Accept(_)
+            | Self::Lookup(_)
+            | Self::Release(..)
             | Self::RecoveryRequest {
                 request:
                     RecoveryRequest::SyncEpoch(..)
@@ -440,11 +501,19 @@ impl AcceptorMessage {
                 "a restart needs the epoch of its request, and distinct sources",
             ),
             Self::RecoveryReply {
-                reply: RecoveryReply::Watermark(_, metadata),
+                reply: RecoveryReply::Watermark(_, metadata, ages),
                 ..
             } => require(
-                metadata.history.is_valid(),
+                metadata.history.is_valid() && ages.len() <= MAX_RESTARTS,
                 "a log has over 64 restarts, or one with invalid sources",
+            ),
+            Self::Lookup(lookup) => require(
+                lookup.node < MAX_MEMBER_NODES,
+                "a lookup names a gateway above node 15",
+            ),
+            Self::Release(_, keys) => require(
+                keys.len() <= MAX_PREPARE_KEYS,
+                "a release has more than 1024 keys",
             ),
             _ => Ok(()),
         }

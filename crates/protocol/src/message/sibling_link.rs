@@ -1,10 +1,17 @@
 //! Messages between two nodes of one member.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::{MessageError, require};
+use crate::log_history::{MAX_RESTARTS, RestartId};
 use crate::member::{Outcome, Query, Ticket};
 use crate::query::MAX_IDENTIFIERS;
+use crate::suspect_ids::SuspectIds;
+
+/// The most retired runs of one committee that a member node remembers.
+pub const MAX_RETIRED_RUNS: usize = 64;
 
 /// From a member node to a sibling.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,10 +27,40 @@ pub enum SiblingMessage {
     Outcome(Ticket, Outcome),
     /// The sender's recent round trip to its t-th nearest aggregator, in microseconds.
     QuorumRoundTrip(u32),
+    /// What the sender knows of each committee's decision log. It precedes any query that depends on it.
+    Logs(Vec<SiblingLog>),
+}
+
+/// What a member node knows of one committee's decision log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiblingLog {
+    /// The committee.
+    pub committee: u8,
+    /// The runs of acceptors that have had a successor.
+    pub retired_run_ids: Vec<u32>,
+    /// The restart in which the sender has last found a loss.
+    pub last_loss: Option<RestartId>,
+    /// The last restarts that the sender has checked, if it serves queries.
+    pub served_restarts: Vec<RestartId>,
+    /// The IDs that the sender has found to be suspect.
+    pub suspects: SuspectIds,
+    /// The timestamps that the last loss has made suspect, although the sender had not used them.
+    pub unused_timestamps: Option<Range<u64>>,
 }
 
 impl SiblingMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
+        if let Self::Logs(logs) = self {
+            let is_valid = |log: &SiblingLog| {
+                log.retired_run_ids.len() <= MAX_RETIRED_RUNS
+                    && log.served_restarts.len() <= MAX_RESTARTS
+            };
+            return require(
+                logs.is_sorted_by(|left, right| left.committee < right.committee)
+                    && logs.iter().all(is_valid),
+                "logs need ascending committees, each with at most 64 runs and restarts",
+            );
+        }
         let Self::Query(_, query) = self else {
             return Ok(());
         };

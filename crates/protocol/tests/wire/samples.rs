@@ -8,10 +8,12 @@ use nilhaven_crypto::sharing::{Contribution, FieldElement, Nonce};
 use nilhaven_manifest::{MemberId, Verdict};
 use nilhaven_protocol::decision_store::{BucketDigest, LogMetadata};
 use nilhaven_protocol::fence::{FenceReply, FenceRequest};
+use nilhaven_protocol::log_history::RestartAge;
 use nilhaven_protocol::log_history::{LogPosition, Restart, RestartId, RestartSource, RunPosition};
 use nilhaven_protocol::member::{Outcome, Query};
 use nilhaven_protocol::message::*;
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
+use nilhaven_protocol::suspect_ids::{Lookup, SuspectIds};
 use nilhaven_protocol::tally::Tally;
 use nilhaven_protocol::time::Now;
 use nilhaven_protocol::value::{
@@ -60,6 +62,7 @@ pub fn create_submit() -> Submit {
         successors: smallvec![4, 1],
         share_slacks: [25, 0, 3, 25, 0, 0, 0, 0, 0],
         is_retry_only: true,
+        lookup_epoch: Some(3),
         requires_complete: true,
         is_background: true,
     }
@@ -210,7 +213,7 @@ fn list_member_messages() -> Vec<MemberMessage> {
             manifest_version: 3,
             is_responder_ready: true,
             known_run_id: Some(7),
-            lost_timestamps: vec![0..5, 9..12].into(),
+            suspect_ids: create_suspect_ids(),
         }),
         MemberMessage::Evaluate(create_evaluate()),
         MemberMessage::Submit(create_submit()),
@@ -218,6 +221,23 @@ fn list_member_messages() -> Vec<MemberMessage> {
     ];
     messages.extend(replies.map(|reply| MemberMessage::BatchReply { batch_id: 9, reply }));
     messages
+}
+
+const RESTART_AGE: RestartAge = RestartAge {
+    id: RestartId {
+        epoch: 2,
+        run_id: 7,
+    },
+    age: 3_000_000,
+    has_markers: true,
+};
+
+fn create_suspect_ids() -> SuspectIds {
+    vec![
+        (Lookup::VotedBefore(3), vec![0..5, 9..12].into()),
+        (Lookup::AnyValue, (7..20).into()),
+    ]
+    .into()
 }
 
 const SYNCED: RunPosition = RunPosition {
@@ -254,6 +274,8 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
         is_retry_only: true,
         requires_complete: true,
         is_background: true,
+        needs_former_format: true,
+        lookup: Some(Lookup::VotedBefore(3)),
     };
     let verdict = Outcome::Verdict {
         identifiers: smallvec![(
@@ -280,6 +302,14 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
         SiblingMessage::Ping { has_quorums: true },
         SiblingMessage::Query(7, query.into()),
         SiblingMessage::QuorumRoundTrip(25_000),
+        SiblingMessage::Logs(vec![SiblingLog {
+            committee: 1,
+            retired_run_ids: vec![6],
+            last_loss: Some(RESTART_AGE.id),
+            served_restarts: vec![RESTART_AGE.id],
+            suspects: create_suspect_ids(),
+            unused_timestamps: Some(10..13),
+        }]),
     ];
     messages.extend(outcomes.map(|outcome| SiblingMessage::Outcome(7, outcome)));
     messages
@@ -309,9 +339,11 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
             synced: SYNCED,
             run_age: 2_000_000,
             has_all_reports: true,
+            has_min_reports: true,
+            restart_ages: vec![RESTART_AGE],
             history: Some(create_metadata().history.into()),
         }),
-        lost_timestamps: vec![0..5, 9..12].into(),
+        suspect_ids: create_suspect_ids(),
     };
     let shares = QueryShares {
         query_id: QUERY_ID,
@@ -328,6 +360,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         AggregatorMessage::Status(status),
         wrap_batch(create_batch()),
         AggregatorMessage::Shares(shares),
+        AggregatorMessage::NoVote(QUERY_ID),
     ];
     let results = [Ok(vec![[[0x44; 32]; 3]]), Err(Rejection::QuotaExceeded)];
     messages.extend(results.map(|result| AggregatorMessage::Evaluated {
@@ -422,7 +455,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
             proposals: vec![create_accept().proposal],
             resume_from: Some(KEY),
         },
-        RecoveryReply::Watermark(NOW.unix_ms, create_metadata()),
+        RecoveryReply::Watermark(NOW.unix_ms, create_metadata(), vec![RESTART_AGE]),
     ];
     let kinds = [
         PrepareKind::Ordinary,
@@ -439,6 +472,15 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
         })
     }));
     messages.push(AcceptorMessage::Accept(create_accept().into()));
+    messages.push(AcceptorMessage::Lookup(VoteLookup {
+        roster: 1,
+        key: KEY,
+        node: 2,
+        end_epoch: 3,
+        seed: [0x5e; 32],
+        sent_at_ms: 700,
+    }));
+    messages.push(AcceptorMessage::Release(BALLOT, vec![KEY]));
     messages.extend(requests.map(wrap_request));
     messages.extend(replies.map(wrap_reply));
     messages

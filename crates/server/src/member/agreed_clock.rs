@@ -70,6 +70,13 @@ impl Document for ClockFile {
     const ACCESS: Access = Access::Public;
 }
 
+/// Returns whether the file in `manifest_dir` is from this boot. [`AgreedClock::start`] rewrites it.
+pub(super) fn has_run_since_boot(manifest_dir: &Path) -> bool {
+    let boot_id = nilhaven_attestation::read_boot_id().ok();
+    ClockFile::read_from(&manifest_dir.join(FILE_NAME))
+        .is_ok_and(|file| boot_id.is_some() && boot_id == file.boot_id)
+}
+
 /// Returns the state in the file `path`, with a gap unless it is from the boot `boot_id`.
 fn read_state(path: &Path, boot_id: Option<&str>) -> anyhow::Result<State> {
     if !path.try_exists()? {

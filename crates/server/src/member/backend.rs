@@ -132,8 +132,11 @@ impl NodeBackend for Node {
                 "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
             );
         }
-        let refusal_end_ms = self.driver.lock_node().find_loss_refusal_end_ms();
-        reasons.extend(refusal_end_ms.map(super::log_record_file::describe_lost_values));
+        let refusal = self.driver.lock_node().find_log_refusal();
+        reasons.extend(refusal.map(super::log_record_file::describe_refusal));
+        if self.driver.lock_node().awaits_time_confirmation() {
+            reasons.push(super::log_record_file::UNCONFIRMED_TIME_REASON.to_owned());
+        }
         let wait = self.describe_recovery_wait();
         reasons.extend(wait.clone());
         let awaits_report_age = self.store.awaits_report_age();
@@ -178,6 +181,7 @@ impl NodeBackend for Node {
         (state.reaches_any_committee(now) && has_fence_lease
             || state.has_working_sibling(now.monotonic))
             && !state.is_draining()
+            && !state.refuses_all_new_queries(now)
             && self.store.has_confirmed_api_tokens()
     }
 
@@ -554,7 +558,9 @@ impl MemberBackend for Node {
     }
 
     async fn confirm_time(&self) -> Result<u64, ReportError> {
-        (self.agreed_clock.confirm_time().await).map_err(ReportError::NotSaved)
+        let unix_ms = (self.agreed_clock.confirm_time().await).map_err(ReportError::NotSaved)?;
+        self.driver.update_node(|node| node.confirm_time());
+        Ok(unix_ms)
     }
 
     async fn request_compaction(&self) -> Result<u64, ReportError> {

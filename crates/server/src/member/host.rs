@@ -75,7 +75,11 @@ impl Host<MemberNode> for MemberHost {
             MemberEvent::LogRecordChanged => node.log_record_change.notify_one(),
             MemberEvent::ValuesLost(committee) => tracing::error!(
                 committee,
-                "most aggregators have started with empty or old disks, so earlier query IDs expire"
+                "most aggregators have started with empty or old disks, so earlier query IDs keep only the answers that remain"
+            ),
+            MemberEvent::LogUnverified(committee) => tracing::warn!(
+                committee,
+                "this node cannot verify the aggregators' restart, so its earlier query IDs get no new answers"
             ),
             MemberEvent::ServerExcluded(server) => {
                 tracing::error!(server = %NodeId::from(server), "excluding an OPRF server with a wrong key share");

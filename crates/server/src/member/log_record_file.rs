@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use nilhaven_config::OPENINGS_FILE_NAME;
 use nilhaven_config::files::{Access, Document};
-use nilhaven_protocol::member::{LOG_RECORD_INTERVAL, LogRecord, MemberNode};
+use nilhaven_protocol::member::{LOG_RECORD_INTERVAL, LogRecord, LogRefusal, MemberNode};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tokio::sync::Notify;
 
+use super::agreed_clock::has_run_since_boot;
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
 
@@ -21,8 +23,34 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 struct LogRecordFile(LogRecord);
 
 impl Document for LogRecordFile {
+    const KIND: &'static str = "openings-3";
+    const ACCESS: Access = Access::Private;
+}
+
+/// The file of release 0.6.0, in which a loss expires IDs without a lookup.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Version2File(Value);
+
+impl Document for Version2File {
     const KIND: &'static str = "openings-2";
     const ACCESS: Access = Access::Private;
+}
+
+impl Version2File {
+    fn convert_record(mut self) -> Option<LogRecord> {
+        for log in self.0.get_mut("committees")?.as_object_mut()?.values_mut() {
+            let log = log.as_object_mut()?;
+            let suspects = json!([[{"VotedBefore": 0}, log.remove("lost")?]]);
+            log.insert("suspects".to_owned(), suspects);
+            if let Some(age) = log.remove("undated_loss_age")?.as_u64() {
+                let restart_id = log.get("continuity")?.get("anchor")?;
+                let loss = json!({"restart_id": restart_id, "age": age, "end_epoch": 0});
+                log.insert("undated".to_owned(), json!({"loss": loss}));
+            }
+        }
+        serde_json::from_value(self.0).ok()
+    }
 }
 
 /// The file of release 0.5.0, with the last opening in each committee.
@@ -35,13 +63,36 @@ impl Document for OpeningFile {
     const ACCESS: Access = Access::Private;
 }
 
+/// Gives `node` the saved record, and marks the file as that of a running process, which a crash leaves behind.
+pub(super) fn restore_log_record(
+    node: &mut MemberNode,
+    manifest_directory: &Path,
+    aggregator_count: u8,
+    node_count: usize,
+) {
+    let mut record = load_log_record(manifest_directory, aggregator_count);
+    if !has_run_since_boot(manifest_directory) {
+        record.mark_time_gap();
+    }
+    let has_record = record != LogRecord::default();
+    node.restore_log_record(record, node_count);
+    if has_record {
+        write_log_record(node.create_log_record(read_monotonic()), manifest_directory);
+    }
+}
+
 /// An unreadable file counts as an empty one: aggregators relay the losses that other nodes find.
-pub(super) fn load_log_record(manifest_directory: &Path, aggregator_count: u8) -> LogRecord {
+fn load_log_record(manifest_directory: &Path, aggregator_count: u8) -> LogRecord {
     let path = manifest_directory.join(OPENINGS_FILE_NAME);
     let error = match LogRecordFile::read_from(&path) {
         Ok(file) => return file.0,
         Err(error) => error,
     };
+    if let Some(record) =
+        (Version2File::read_from(&path).ok()).and_then(Version2File::convert_record)
+    {
+        return record;
+    }
     if let Ok(file) = OpeningFile::read_from(&path) {
         return LogRecord::from_used_committees(file.0.into_keys(), aggregator_count);
     }
@@ -70,6 +121,7 @@ pub(super) async fn save_log_record(
         if let Ok(true) =
             tokio::task::spawn_blocking(move || write_log_record(written, &directory)).await
         {
+            driver.update_node(|node| node.handle_saved_log_record(&record));
             saved = record;
         }
     }
@@ -84,14 +136,22 @@ pub(super) fn write_log_record(record: LogRecord, manifest_directory: &Path) -> 
     result.is_ok()
 }
 
-/// Returns the cause of the refusals that last until `end_ms`.
-pub(super) fn describe_lost_values(end_ms: u64) -> String {
-    let time = i64::try_from(end_ms)
+/// Why a node with [`MemberNode::awaits_time_confirmation`] is not ready.
+pub(super) const UNCONFIRMED_TIME_REASON: &str = "most aggregators of a committee have started with empty or old disks, \
+    and this machine has rebooted, so only the wall clocks show which query IDs may have lost their answers: \
+    check that the clocks are not behind, and run `nilhaven confirm-time`";
+
+/// Returns the cause of `refusal`.
+pub(super) fn describe_refusal(refusal: LogRefusal) -> String {
+    let time = i64::try_from(refusal.end_ms)
         .ok()
         .and_then(|end_ms| jiff::Timestamp::from_millisecond(end_ms).ok());
+    let cause = match refusal.has_loss {
+        true => "most aggregators of a committee have started with empty or old disks",
+        false => "a node of this member cannot verify the last restart of a committee",
+    };
     format!(
-        "most aggregators of a committee have started with empty or old disks: query IDs before {} \
-         may have lost their answers, so its queries are refused until then",
+        "{cause}: query IDs before {} may have lost their answers, so its new queries are refused until then",
         time.unwrap_or(jiff::Timestamp::MAX)
     )
 }
@@ -134,12 +194,69 @@ mod tests {
                     "truncated_before": null,
                 },
                 "lost": [{"start": 0, "end": 4}],
-                "undated_loss_age": null, "is_used": true,
+                "undated_loss_age": 9, "is_used": true,
             }},
             "used": [{"start": 0, "end": 5}],
         });
         let record = load_contents(&format!(
             r#"{{"format": 1, "kind": "openings-2", "content": {content}}}"#
+        ));
+        let converted = serde_json::to_value(&record).unwrap();
+        let (log, expected) = (&converted["committees"]["2"], &content["committees"]["2"]);
+        assert_eq!(
+            log["suspects"],
+            json!([[{"VotedBefore": 0}, expected["lost"]]])
+        );
+        assert_eq!(log["undated"]["loss"]["age"], 9);
+        for pointer in [
+            "/used",
+            "/committees/2/is_used",
+            "/committees/2/continuity/runs/1/position",
+            "/committees/2/continuity/retired_run_ids",
+            "/committees/2/continuity/anchor",
+        ] {
+            assert_eq!(converted.pointer(pointer), content.pointer(pointer));
+        }
+    }
+
+    #[test]
+    fn opening_file_of_version_3_loads() {
+        let restart_id = json!({"epoch": 1, "run_id": 7});
+        let content = json!({
+            "committees": {"2": {
+                "continuity": {
+                    "runs": {"1": {
+                        "id": 7,
+                        "position": {"recovery_epoch": 1, "watermark_ms": 2, "vote_count": 3},
+                        "is_rolled_back": false, "roster": 1, "is_outdated": true,
+                    }},
+                    "retired_run_ids": [6],
+                    "findings": [{
+                        "id": restart_id, "has_current_disks": true, "has_outdated_positions": true,
+                        "follows_anchor": true, "is_settled": true,
+                    }],
+                    "anchor": restart_id, "truncated_before": null, "last_loss": restart_id,
+                },
+                "is_used": true,
+                "suspects": [
+                    [{"VotedBefore": 3}, [{"start": 0, "end": 4}]],
+                    ["AnyValue", [{"start": 2, "end": 9}]],
+                ],
+                "undated": {
+                    "loss": {"restart_id": restart_id, "age": 9, "end_epoch": 1},
+                    "has_unsaved_positions": true, "has_missed_restarts": false,
+                },
+                "unused_timestamps": {"0": {"start": 3, "end": 5}},
+                "reports": {"relays": [1]},
+                "has_time_gap": true,
+            }},
+            "used": [{"start": 0, "end": 5}],
+            "process": {
+                "unix_ms": 4, "lead_ms": 900, "is_final": true, "earlier_ids": [{"start": 1, "end": 2}],
+            },
+        });
+        let record = load_contents(&format!(
+            r#"{{"format": 1, "kind": "openings-3", "content": {content}}}"#
         ));
         assert_eq!(serde_json::to_value(record).unwrap(), content);
     }

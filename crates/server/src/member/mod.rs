@@ -83,7 +83,7 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         let log_record = node
             .driver
             .lock_node()
-            .create_log_record(crate::clock::read_monotonic());
+            .finish_log_record(crate::clock::read_monotonic());
         log_record_file::write_log_record(log_record, &config.manifest_dir);
         node.store.shutdown();
         Ok(())

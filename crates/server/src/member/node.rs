@@ -25,7 +25,7 @@ use super::faults::MemberFaults;
 use super::history::may_have_run_release_0_2_0;
 use super::host::MemberHost;
 use super::levels::{ResponderControls, StoredLevels};
-use super::log_record_file::{load_log_record, save_log_record};
+use super::log_record_file::{restore_log_record, save_log_record};
 use super::query_queue::Queries;
 use super::token_backup::TokenBackups;
 use super::waiters::Waiters;
@@ -166,7 +166,12 @@ impl Node {
             rand::random(),
         );
         let aggregator_count = manifest.aggregators.len() as u8;
-        state.restore_log_record(load_log_record(&config.manifest_dir, aggregator_count));
+        restore_log_record(
+            &mut state,
+            &config.manifest_dir,
+            aggregator_count,
+            config.store.peers.len(),
+        );
         let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
         let admission_filter = Arc::clone(state.get_admission_filter());
         let queries = Queries::default();

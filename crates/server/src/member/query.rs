@@ -92,6 +92,8 @@ impl Node {
             is_retry_only: query.is_retry_only,
             requires_complete: query.requires_complete,
             is_background: query.is_background,
+            needs_former_format: query.needs_former_format,
+            lookup: None,
         };
         let had_committee_time = self.has_committee_time();
         let (reply_sender, receiver) = create_reply_channel();

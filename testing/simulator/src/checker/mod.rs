@@ -171,6 +171,8 @@ struct Poll {
 struct Register {
     values: Vec<Value>,
     polls: Vec<Poll>,
+    /// For each lookup and each earlier ballot, the ballot of the lookup's shares.
+    lookup_ballots: Vec<Ballot>,
     /// The lowest ballot with a quorum of votes, and the index of its value.
     chosen: Option<(Ballot, usize)>,
 }
@@ -327,6 +329,10 @@ impl Checker {
             member,
         };
         let register = self.registers.entry(key).or_default();
+        // These shares repeat a vote under another zero seed. `observe_outcome` checks what they open to.
+        if register.lookup_ballots.contains(&shares.ballot) {
+            return Ok(());
+        }
         let poll = (register.polls.iter_mut())
             .find(|poll| (poll.committee, poll.ballot) == (acceptor.committee, shares.ballot))
             .ok_or(Violation::InvalidVote(key))?;
@@ -361,6 +367,13 @@ impl Checker {
         )?;
         chosen.0 = chosen.0.min(poll.ballot);
         register.check_later_proposals(key)
+    }
+
+    /// Permits the shares by which acceptors answer `lookup`.
+    pub fn observe_lookup(&mut self, lookup: &nilhaven_protocol::message::VoteLookup) {
+        let register = self.registers.entry(lookup.key).or_default();
+        let polls = (register.polls.iter()).filter(|poll| poll.ballot.epoch < lookup.end_epoch);
+        (register.lookup_ballots).extend(polls.map(|poll| lookup.derive_ballot(poll.ballot).0));
     }
 
     /// Checks that a final `outcome` of `request` is the one that the chosen value gives.

@@ -88,6 +88,14 @@ impl Cluster {
         other_bad_disks.count() + 1 < self.fixture.get_threshold()
     }
 
+    /// Confirms the committee's clock at a running member node, as an operator who knows that it is right.
+    pub fn confirm_time(&mut self, node: NodeId) {
+        if let Some(Process::Member(process)) = &mut self.get_machine(node).process {
+            process.driver.node.confirm_time();
+            self.request_step(node, 0);
+        }
+    }
+
     /// Attests the disk of a waiting aggregator node, as an operator who knows that it is not bad.
     /// Returns whether the node accepts that.
     pub fn attest_disk(&mut self, node: NodeId) -> bool {
@@ -316,6 +324,7 @@ impl Cluster {
                 successors: Default::default(),
                 share_slacks: Default::default(),
                 is_retry_only: false,
+                lookup_epoch: None,
                 requires_complete: false,
                 is_background: false,
             };

@@ -136,6 +136,9 @@ impl Cluster {
                         .observe_prepare(key, aggregator, prepare.ballot);
                 }
             }
+            (Message::Acceptor(AcceptorMessage::Lookup(lookup)), ..) => {
+                self.checker.observe_lookup(lookup)
+            }
             (Message::Coordinator(CoordinatorMessage::AuditShares(_)), ..) => {
                 self.checker.statistics.audit_reply_count += 1
             }

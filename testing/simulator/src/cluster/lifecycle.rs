@@ -103,7 +103,13 @@ impl Cluster {
                 seed,
             );
             return Process::Member(
-                MemberProcess::new(node, self.machines[&local].log_record.clone(), costs).into(),
+                MemberProcess::new(
+                    node,
+                    self.machines[&local].log_record.clone(),
+                    self.list_member_nodes(member).len(),
+                    costs,
+                )
+                .into(),
             );
         }
         let position = self.get_position(local);
@@ -226,6 +232,9 @@ impl Cluster {
                 machine.log_record = process.log_record
             }
             _ => {}
+        }
+        if fault != DiskFault::ProcessKilled {
+            machine.log_record.mark_time_gap();
         }
         machine.run += 1;
         machine.disk.close_store(fault, &mut self.network.rng);

@@ -125,7 +125,7 @@ fn falsify_watermark(cluster: &mut Cluster, false_watermark_ms: u64) {
     cluster.alter_frames(move |frame| {
         if frame.sender == A[2]
             && let Message::Acceptor(AcceptorMessage::RecoveryReply {
-                reply: RecoveryReply::Watermark(watermark_ms, _),
+                reply: RecoveryReply::Watermark(watermark_ms, ..),
                 ..
             }) = &mut frame.message
         {

@@ -5,61 +5,62 @@ use nilhaven_protocol::log_history::{Restart, RestartId};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{AggregatorMessage, MemberMessage, Rejection};
 use nilhaven_protocol::query::MAX_FUTURE_MS;
+use nilhaven_protocol::suspect_ids::Lookup;
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_simulator::DiskFault::{self, Moved, ProcessKilled, Replaced, UnsyncedLost};
 
 use crate::covering::*;
 use crate::*;
 
-const QUERIER: MemberId = MemberId(3);
+pub const QUERIER: MemberId = MemberId(3);
 /// Enough for a recovery, and for the wait until new query IDs are above the lost ones.
-const EXPIRY_TIME: Micros = MAX_FUTURE_MS * MILLISECOND + 8 * SECOND;
-const DAY_MS: i64 = 86_400_000;
+pub const EXPIRY_TIME: Micros = MAX_FUTURE_MS * MILLISECOND + 8 * SECOND;
+pub const DAY_MS: i64 = 86_400_000;
 
-fn restart_together(cluster: &mut Cluster, nodes: &[NodeId], fault: DiskFault) {
+pub fn restart_together(cluster: &mut Cluster, nodes: &[NodeId], fault: DiskFault) {
     for &node in nodes {
         cluster.crash_node_unchecked(node, fault);
     }
     nodes.iter().for_each(|&node| cluster.start_node(node));
 }
 
-fn restart_querier(cluster: &mut Cluster, fault: DiskFault) {
+pub fn restart_querier(cluster: &mut Cluster, fault: DiskFault) {
     let nodes = cluster.list_member_nodes(QUERIER);
     restart_together(cluster, &nodes, fault);
 }
 
-fn back_up_disks(cluster: &mut Cluster) {
+pub fn back_up_disks(cluster: &mut Cluster) {
     A[..3].iter().for_each(|&node| cluster.back_up_disk(node));
 }
 
-fn restore_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
+pub fn restore_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| cluster.restore_disk(node));
     nodes.iter().for_each(|&node| cluster.start_node(node));
 }
 
-fn set_clocks(cluster: &mut Cluster, offset_ms: i64) {
+pub fn set_clocks(cluster: &mut Cluster, offset_ms: i64) {
     (A[..3].iter()).for_each(|&node| cluster.set_clock_offset(node, offset_ms));
 }
 
 /// Leaves each member node with only its own evidence.
-fn drop_loss_reports(cluster: &mut Cluster) {
+pub fn drop_loss_reports(cluster: &mut Cluster) {
     cluster.alter_frames(|frame| {
         if let Message::Member(MemberMessage::Ping(ping)) = &mut frame.message {
-            ping.lost_timestamps = Default::default();
+            ping.suspect_ids = Default::default();
         }
     });
 }
 
 /// Returns a new request of `member` that has got a verdict.
 #[track_caller]
-fn decide_request(cluster: &mut Cluster, member: MemberId) -> Request {
+pub fn decide_request(cluster: &mut Cluster, member: MemberId) -> Request {
     let request = Request::new(member.0, cluster.get_unix_ms(), 0);
     get_sums(run_request(cluster, request));
     request
 }
 
 #[track_caller]
-fn assert_no_second_value(cluster: &mut Cluster, request: Request, duration: Micros) {
+pub fn assert_no_second_value(cluster: &mut Cluster, request: Request, duration: Micros) {
     let end = cluster.get_time() + duration;
     while cluster.get_time() < end {
         let outcome = run_request(cluster, request);
@@ -72,7 +73,7 @@ fn assert_no_second_value(cluster: &mut Cluster, request: Request, duration: Mic
 
 /// Asserts that no retry of `request` opens a value, and that new queries get verdicts in the end.
 #[track_caller]
-fn assert_request_expires(cluster: &mut Cluster, request: Request) {
+pub fn assert_request_expires(cluster: &mut Cluster, request: Request) {
     assert_no_second_value(cluster, request, EXPIRY_TIME);
     let expired = Outcome::Rejected(Rejection::Expired);
     assert_eq!(run_request(cluster, request), expired);
@@ -101,6 +102,9 @@ fn earlier_ids_expire_after_every_node_restarts_and_the_aggregators_disks_are_em
     (A[..3].iter()).for_each(|&node| cluster.crash_node_unchecked(node, Replaced));
     let nodes = cluster.list_nodes();
     restart_together(&mut cluster, &nodes, UnsyncedLost);
+    assert_no_second_value(&mut cluster, request, 3 * SECOND);
+    // No machine has stayed up to show that the clocks are right.
+    nodes.iter().for_each(|&node| cluster.confirm_time(node));
     assert_request_expires(&mut cluster, request);
 }
 
@@ -116,6 +120,8 @@ fn member_that_was_down_finds_a_loss_that_precedes_a_rolling_replacement() {
         cluster.restart_node(node, Replaced);
     }
     restart_querier(&mut cluster, ProcessKilled);
+    // Its machines have rebooted, and no report shows that the clocks are right.
+    cluster.confirm_time(cluster.list_member_nodes(QUERIER)[0]);
     assert_request_expires(&mut cluster, request);
 }
 
@@ -139,7 +145,10 @@ fn power_failure_of_every_node_keeps_the_answers_and_refuses_no_new_query() {
     cluster.change_levels(OWNER);
     cluster.run_for(2 * SECOND);
     assert_eq!(get_sums(run_request(&mut cluster, request)), expected);
-    get_sums(run_request(&mut cluster, unused_request));
+    decide_request(&mut cluster, QUERIER);
+    // The gateway cannot tell this ID from one that it answered just before its crash.
+    let expired = Outcome::Rejected(Rejection::Expired);
+    assert_eq!(run_request(&mut cluster, unused_request), expired);
     assert_eq!(cluster.check_history(), Ok(()));
 }
 
@@ -313,7 +322,7 @@ fn member_that_feigns_a_loss_stops_only_its_own_queries() {
         if let Message::Member(MemberMessage::Ping(ping)) = &mut frame.message
             && is_node_of(frame.sender, &[OWNER.0.into()])
         {
-            ping.lost_timestamps.insert_range(0..u64::MAX);
+            (ping.suspect_ids).insert_timestamps(Lookup::VotedBefore(0), &(0..u64::MAX).into());
         }
     });
     cluster.run_for(2 * SECOND);
@@ -349,7 +358,7 @@ fn earlier_ids_expire_after_a_replacement_during_the_recovery_of_another() {
 }
 
 /// Returns a decided request whose accept a2 has missed.
-fn decide_request_without_a2(cluster: &mut Cluster) -> Request {
+pub fn decide_request_without_a2(cluster: &mut Cluster) -> Request {
     cluster.alter_frames(|frame| {
         if let Message::Member(MemberMessage::Submit(_)) = frame.message {
             frame.receiver = A[0];
@@ -392,7 +401,7 @@ fn lose_value_and_hold_reports() -> (Cluster, Request) {
     // The other members run and find the loss, but their reports are late.
     cluster.hold_frames(|frame| {
         matches!(&frame.message, Message::Member(MemberMessage::Ping(ping))
-            if !ping.lost_timestamps.list_ranges().is_empty())
+            if !ping.suspect_ids.is_empty())
     });
     restart_querier(&mut cluster, Replaced);
     restart_together(&mut cluster, &A[..3], Replaced);
@@ -408,14 +417,15 @@ fn gateway_without_a_record_waits_for_the_loss_reports() {
 }
 
 #[test]
-#[should_panic(expected = "the query ID has a second value")]
-fn known_issue_a_gateway_without_a_record_answers_if_the_loss_reports_time_out() {
+fn gateway_without_a_record_waits_for_k_reports_without_a_timeout() {
     let (mut cluster, request) = lose_value_and_hold_reports();
     assert_no_second_value(&mut cluster, request, 5 * SECOND);
+    cluster.hold_frames(|_| false);
+    assert_request_expires(&mut cluster, request);
 }
 
 #[track_caller]
-fn assert_answer_is_retained(cluster: &mut Cluster, request: Request) {
+pub fn assert_answer_is_retained(cluster: &mut Cluster, request: Request) {
     let outcome = run_request(cluster, request);
     assert!(
         matches!(outcome, Outcome::Verdict { .. }),
@@ -424,8 +434,7 @@ fn assert_answer_is_retained(cluster: &mut Cluster, request: Request) {
 }
 
 #[test]
-#[should_panic(expected = "a retry gets Rejected(Expired)")]
-fn known_issue_an_aggregator_that_feigns_a_loss_once_expires_the_earlier_ids() {
+fn aggregator_that_feigns_a_loss_expires_no_answer() {
     let mut cluster = start_system(1);
     let request = decide_request(&mut cluster, QUERIER);
     cluster.alter_frames(|frame| {
@@ -460,7 +469,7 @@ fn known_issue_two_members_that_feign_a_loss_stop_the_queries_of_all() {
         if let Message::Member(MemberMessage::Ping(ping)) = &mut frame.message
             && is_node_of(frame.sender, &[0, 1])
         {
-            ping.lost_timestamps.insert_range(0..u64::MAX);
+            (ping.suspect_ids).insert_timestamps(Lookup::VotedBefore(0), &(0..u64::MAX).into());
         }
     });
     cluster.run_for(2 * SECOND);

@@ -136,6 +136,7 @@ impl<'a> MockHolder<'a> {
             manifest_version: manifest.version,
             sealed_tokens: labels.iter().zip(tokens).map(seal_token).collect(),
             is_retry_only: false,
+            lookup_epoch: None,
             requires_complete: false,
             is_background: false,
             cut_off: self.coordinator_time + QUERY_DEADLINE / 2,
@@ -199,7 +200,7 @@ impl<'a> MockHolder<'a> {
                 round_trip: Some(self.round_trip_us),
                 min_round_trip: self.round_trip_us,
                 known_run_id: None,
-                lost_timestamps: Default::default(),
+                suspect_ids: Default::default(),
                 manifest_version: self
                     .cluster
                     .processes

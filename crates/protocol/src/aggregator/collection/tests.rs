@@ -135,7 +135,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             manifest_version,
             is_responder_ready: true,
             known_run_id: None,
-            lost_timestamps: Default::default(),
+            suspect_ids: Default::default(),
         };
         responders.handle_ping(MemberId(member), 0, &ping, 0);
         transitions.observe_ping(MemberId(member), &ping);
@@ -155,6 +155,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             successors: Default::default(),
             share_slacks: Default::default(),
             is_retry_only: false,
+            lookup_epoch: None,
             requires_complete: false,
             is_background: false,
         },

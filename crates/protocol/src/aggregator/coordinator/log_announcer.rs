@@ -20,6 +20,7 @@ pub(in crate::aggregator) struct LogAnnouncer {
     /// The member nodes whose ping has named the current run, and so has reported any loss in its history.
     reporters: BTreeSet<NodeId>,
     has_all_reports: bool,
+    has_min_reports: bool,
     has_announced_reports: bool,
 }
 
@@ -36,7 +37,7 @@ impl LogAnnouncer {
         self.log = log;
         if self.get_run_id() != previous_run_id {
             self.reporters.clear();
-            self.has_all_reports = false;
+            (self.has_all_reports, self.has_min_reports) = (false, false);
         }
     }
 
@@ -57,6 +58,7 @@ impl LogAnnouncer {
                     NodeId::Member { member, .. } => Some(member),
                     _ => None,
                 }));
+            self.has_min_reports |= members.len() >= manifest.min_responders.into();
             self.has_all_reports |= linked_nodes.all(|node| self.reporters.contains(&node))
                 && (manifest.members.iter()).all(|member| members.contains(&member.id));
         }
@@ -80,10 +82,11 @@ impl LogAnnouncer {
     /// Returns the answer to `ping`, or without one an announcement.
     pub fn create_status(&self, ping: Option<&Ping>, now: Micros) -> Option<LogStatus> {
         let known_run_id = ping.map_or(self.announced_run_id, |ping| ping.known_run_id);
-        Some(
-            self.log
-                .as_ref()?
-                .create_status(known_run_id, self.has_all_reports, now),
-        )
+        Some(self.log.as_ref()?.create_status(
+            known_run_id,
+            self.has_all_reports,
+            self.has_min_reports,
+            now,
+        ))
     }
 }

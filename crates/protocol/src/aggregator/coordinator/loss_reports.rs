@@ -4,29 +4,29 @@ use std::collections::BTreeMap;
 
 use nilhaven_manifest::MemberId;
 
-use crate::timestamp_set::TimestampSet;
+use crate::suspect_ids::SuspectIds;
 
-/// The last [`Ping::lost_timestamps`](crate::message::Ping::lost_timestamps) of each member node.
+/// The last [`Ping::suspect_ids`](crate::message::Ping::suspect_ids) of each member node.
 #[derive(Default)]
 pub(super) struct LossReports {
-    reports: BTreeMap<MemberId, BTreeMap<u8, TimestampSet>>,
+    reports: BTreeMap<MemberId, BTreeMap<u8, SuspectIds>>,
     /// What at least two members report. One member alone can stop only its own queries.
-    confirmed: TimestampSet,
+    confirmed: SuspectIds,
 }
 
 impl LossReports {
     /// Replaces the report of `node` of `member`, and returns whose losses that changes.
-    pub fn set_report(&mut self, member: MemberId, node: u8, lost: &TimestampSet) -> LossChange {
+    pub fn set_report(&mut self, member: MemberId, node: u8, lost: &SuspectIds) -> LossChange {
         let nodes = self.reports.entry(member).or_default();
         if nodes.entry(node).or_default() == lost {
             return LossChange::None;
         }
         nodes.insert(node, lost.clone());
-        let (mut reported, mut confirmed) = (TimestampSet::default(), TimestampSet::default());
+        let (mut reported, mut confirmed) = (SuspectIds::default(), SuspectIds::default());
         for nodes in self.reports.values() {
             nodes
                 .values()
-                .for_each(|lost| confirmed.merge(&lost.intersect_with(&reported)));
+                .for_each(|lost| confirmed.merge(&lost.intersect_losses(&reported)));
             nodes.values().for_each(|lost| reported.merge(lost));
         }
         if std::mem::replace(&mut self.confirmed, confirmed) == self.confirmed {
@@ -36,8 +36,8 @@ impl LossReports {
         }
     }
 
-    /// Returns the timestamps of the IDs that the nodes of `member` must refuse.
-    pub fn get_losses(&self, member: MemberId) -> TimestampSet {
+    /// Returns the IDs that are suspect for the nodes of `member`.
+    pub fn get_losses(&self, member: MemberId) -> SuspectIds {
         let mut losses = self.confirmed.clone();
         let own_reports = self
             .reports

@@ -84,7 +84,7 @@ impl Coordinator {
                     < query.submit.cut_off.saturating_add(4 * MIN_MARGIN);
                 if is_in_time || self.peers.is_disconnected(peer) {
                     // If the query is refused, its gateway's hedge remains.
-                    let result = self.admit_query(query, Origin::Takeover, now);
+                    let result = self.admit_query(query, Origin::Takeover, now, outbox);
                     self.takeover_count += u64::from(result.is_ok());
                 }
             }

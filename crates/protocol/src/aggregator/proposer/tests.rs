@@ -46,6 +46,7 @@ fn create_submit(failed_coordinators: NodeBits) -> Submit {
         successors: Default::default(),
         share_slacks: Default::default(),
         is_retry_only: false,
+        lookup_epoch: None,
         requires_complete: false,
         is_background: false,
     }
@@ -180,4 +181,37 @@ fn an_ordinary_query_replaces_one_that_only_looks_for_a_value() {
     let query = &proposer.queries[&KEY];
     assert_eq!((query.gateways, query.value.is_none()), (0b111, true));
     assert_eq!(proposer.count_queries(KEY.member), (1, 1));
+}
+
+#[test]
+fn a_rejected_query_lets_another_coordinator_prepare_at_once() {
+    use crate::aggregator::registers::Registers;
+    use crate::decision_store::MemoryStore;
+
+    let mut registers = Registers::new(MemoryStore::default());
+    let mut proposer = Proposer::new(POSITION, 0, StdRng::seed_from_u64(0));
+    proposer.start_query(KEY, 0, &create_submit(0), 0);
+    let mut outbox = Outbox::default();
+    proposer.send_prepares(0, &mut outbox);
+    let [Message::Acceptor(AcceptorMessage::Prepare(prepare))] = &decode_local_messages(outbox)[..]
+    else {
+        panic!("the proposer has sent no single prepare");
+    };
+    let promise = registers.prepare(prepare, |_| true, 0).unwrap();
+    let mut rival = prepare.clone();
+    (rival.ballot.round, rival.ballot.incarnation) = (9, !prepare.ballot.incarnation);
+    let is_blocked = |registers: &mut Registers<_>| {
+        !(registers.prepare(&rival, |_| true, 0).unwrap().exceptions).is_empty()
+    };
+    assert!(is_blocked(&mut registers));
+
+    let mut outbox = Outbox::default();
+    (0..2).for_each(|sender| proposer.handle_promise(sender, promise.clone(), 0, &mut outbox));
+    proposer.handle_shortfall(&[KEY], Rejection::TooFewResponders, 0, &mut outbox);
+    for message in decode_local_messages(outbox) {
+        if let Message::Acceptor(AcceptorMessage::Release(ballot, keys)) = message {
+            registers.release_promises(ballot, &keys);
+        }
+    }
+    assert!(!is_blocked(&mut registers));
 }

@@ -4,11 +4,34 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::Undated;
 use crate::log_history::{LogHistory, LogPosition, MAX_RESTARTS, Restart, RestartId, RunPosition};
+use crate::message::{LogStatus, MAX_RETIRED_RUNS};
+use crate::time::Micros;
 
 /// More than the histories of a committee's running acceptors hold together.
 const MAX_FINDINGS: usize = 10 * MAX_RESTARTS;
-const MAX_RETIRED_RUNS: usize = 64;
+
+/// One or more restarts that may have lost chosen values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Loss {
+    /// The last of them.
+    pub restart_id: RestartId,
+    /// A lower bound on its age.
+    pub age: Micros,
+    /// No value has been chosen since in a lower epoch.
+    pub end_epoch: u32,
+}
+
+impl Loss {
+    pub fn join(self, later: Self) -> Self {
+        Self {
+            restart_id: later.restart_id,
+            age: self.age.min(later.age),
+            end_epoch: self.end_epoch.min(later.end_epoch),
+        }
+    }
+}
 
 /// The last run of one acceptor that this node has admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +43,9 @@ struct Run {
     is_rolled_back: bool,
     /// The roster at its admission. Its organization may have been replaced in a later one, for a false position too.
     roster: u32,
+    /// Whether a process that has crashed may have seen a later position.
+    #[serde(default)]
+    is_outdated: bool,
 }
 
 /// What a restart has shown. Positions are compared at its first sighting, since later ones may postdate it.
@@ -28,6 +54,9 @@ struct Finding {
     id: RestartId,
     /// Whether every quorum has a source whose disk was not rolled back.
     has_current_disks: bool,
+    /// Whether that depends on a position with [`Run::is_outdated`].
+    #[serde(default)]
+    has_outdated_positions: bool,
     /// Whether it has been in one history with [`Continuity::anchor`].
     follows_anchor: bool,
     /// Whether it has been accepted, or has counted as a loss.
@@ -47,6 +76,8 @@ pub(super) struct Continuity {
     anchor: Option<RestartId>,
     /// Some history has dropped the restarts before this one.
     truncated_before: Option<RestartId>,
+    /// The first restart of the last loss, until histories drop it.
+    last_loss: Option<RestartId>,
 }
 
 impl Continuity {
@@ -57,6 +88,7 @@ impl Continuity {
             position: Some(LogPosition::default()),
             is_rolled_back: false,
             roster: 0,
+            is_outdated: false,
         };
         Self {
             runs: (0..aggregator_count).map(|index| (index, run)).collect(),
@@ -66,6 +98,44 @@ impl Continuity {
 
     pub fn get_anchor(&self) -> Option<RestartId> {
         self.anchor
+    }
+
+    pub fn get_last_loss(&self) -> Option<RestartId> {
+        self.last_loss
+    }
+
+    pub fn has_sighted(&self, id: RestartId) -> bool {
+        self.findings.iter().rev().any(|finding| finding.id == id)
+    }
+
+    pub fn list_recent_restarts(&self) -> Vec<RestartId> {
+        let recent = self.findings.iter().rev().take(MAX_RESTARTS);
+        recent.map(|finding| finding.id).collect()
+    }
+
+    pub fn list_retired_run_ids(&self) -> Vec<u32> {
+        self.retired_run_ids.clone()
+    }
+
+    /// Retires the admitted runs among `run_ids`, whose successors a sibling knows. Returns whether there are any.
+    pub fn retire_runs(&mut self, run_ids: &[u32]) -> bool {
+        let admitted = self.runs.values().map(|run| run.id);
+        let new_ids = Vec::from_iter(
+            admitted.filter(|id| run_ids.contains(id) && !self.retired_run_ids.contains(id)),
+        );
+        self.retired_run_ids.extend(&new_ids);
+        keep_last(&mut self.retired_run_ids, MAX_RETIRED_RUNS);
+        !new_ids.is_empty()
+    }
+
+    pub fn mark_positions_outdated(&mut self) {
+        self.runs
+            .values_mut()
+            .for_each(|run| run.is_outdated = true);
+    }
+
+    pub fn has_outdated_positions(&self) -> bool {
+        self.runs.values().any(|run| run.is_outdated)
     }
 
     pub fn get_run_id(&self, aggregator: u8) -> Option<u32> {
@@ -78,23 +148,34 @@ impl Continuity {
         let Some(run) = run.filter(|run| run.id == current.run_id) else {
             return false;
         };
-        (run.position, run.is_rolled_back) = (run.position.max(Some(current.position)), false);
+        if self.retired_run_ids.contains(&run.id) {
+            return false;
+        }
+        run.position = run.position.max(Some(current.position));
+        (run.is_rolled_back, run.is_outdated) = (false, false);
         true
     }
 
-    /// Checks the `history` of a new run of `aggregator`. Returns whether chosen values may be lost.
-    pub fn find_loss(
+    /// Checks the history in the `status` of a new run of `aggregator`, and returns why chosen values may be lost.
+    pub fn check_history(
         &mut self,
         aggregator: u8,
-        history: &LogHistory,
+        status: &LogStatus,
         aggregator_count: usize,
-    ) -> bool {
+    ) -> Undated {
+        let Some(history) = &status.history else {
+            return Undated::default();
+        };
         let restarts = history.list_restarts();
         let has_anchor =
             (self.anchor).is_none_or(|id| restarts.iter().any(|restart| restart.id == id));
+        let mut found = Undated {
+            has_missed_restarts: !has_anchor && self.has_dropped_anchor(history),
+            ..Undated::default()
+        };
         // A node that is heard for the first time may have run since before the other histories begin.
         let first_id = (self.truncated_before).filter(|_| !self.runs.contains_key(&aggregator));
-        let (mut has_loss, mut findings) = (false, Vec::new());
+        let (mut findings, mut first_epoch, mut first_loss) = (Vec::new(), None, None);
         for restart in restarts
             .iter()
             .filter(|restart| Some(restart.id) >= first_id)
@@ -105,42 +186,78 @@ impl Continuity {
                 .next();
             let mut finding =
                 known.unwrap_or_else(|| self.compare_positions(restart, aggregator_count));
-            finding.follows_anchor |= has_anchor;
+            finding.follows_anchor |= has_anchor || found.has_missed_restarts;
+            let has_loss = !(finding.has_current_disks && finding.follows_anchor);
+            // An incomplete restart may have completed since, and so bounds the epoch too.
+            if has_loss && !finding.is_settled {
+                first_epoch.get_or_insert(restart.id.epoch);
+            }
             if restart.is_complete && !finding.is_settled {
-                has_loss |= !(finding.has_current_disks && finding.follows_anchor);
+                let age = (status.restart_ages.iter()).find(|age| age.id == restart.id);
+                if has_loss {
+                    first_loss.get_or_insert(restart.id);
+                    let loss = Loss {
+                        restart_id: restart.id,
+                        age: age.map_or(status.run_age, |age| age.age),
+                        // The epochs of another lineage are not comparable.
+                        end_epoch: (first_epoch.filter(|_| finding.follows_anchor)).unwrap_or(0),
+                    };
+                    found.loss = Some(found.loss.map_or(loss, |earlier| earlier.join(loss)));
+                }
+                found.has_unsaved_positions |=
+                    finding.has_outdated_positions && !age.is_some_and(|age| age.has_markers);
                 (finding.is_settled, self.anchor) = (true, Some(restart.id));
             }
             findings.push(finding);
         }
-        if has_loss {
+        if found.loss.is_some() {
             // Each recovering acceptor has its own restart, and one loss accounts for all of them.
             findings
                 .iter_mut()
                 .for_each(|finding| finding.is_settled = true);
-            (self.runs.values_mut()).for_each(|run| run.position = None);
+            (self.runs.values_mut())
+                .for_each(|run| (run.position, run.is_outdated) = (None, false));
+            self.last_loss = first_loss;
         }
-        if has_loss || restarts.len() == MAX_RESTARTS {
+        if found.loss.is_some() || restarts.len() == MAX_RESTARTS {
             self.truncated_before = restarts.first().map(|restart| restart.id);
         }
+        (self.last_loss).take_if(|id| {
+            history.may_have_dropped(*id) && restarts.iter().all(|restart| restart.id != *id)
+        });
         self.findings.extend(findings);
         keep_last(&mut self.findings, MAX_FINDINGS);
-        has_loss
+        found
+    }
+
+    /// Returns whether later restarts may have displaced the anchor from `history`. After a loss, a history with
+    /// an earlier settled restart is instead that of the original disks.
+    fn has_dropped_anchor(&self, history: &LogHistory) -> bool {
+        let is_settled = |restart: &Restart| {
+            (self.findings.iter()).any(|finding| finding.id == restart.id && finding.is_settled)
+        };
+        self.anchor.is_some_and(|id| history.may_have_dropped(id))
+            && !(self.last_loss.is_some() && history.list_restarts().iter().any(is_settled))
     }
 
     fn compare_positions(&mut self, restart: &Restart, aggregator_count: usize) -> Finding {
-        let mut current_count = restart.sources.len();
+        let (mut current_count, mut outdated_count) = (restart.sources.len(), 0);
         for source in &restart.sources {
-            if let Some(run) = self.runs.get_mut(&source.aggregator)
-                && run.id != source.run_id
-                && source.position < run.position
-            {
+            let run = self.runs.get_mut(&source.aggregator);
+            let Some(run) = run.filter(|run| run.id != source.run_id) else {
+                continue;
+            };
+            if source.position < run.position {
                 run.is_rolled_back = true;
                 current_count -= 1;
+            } else {
+                outdated_count += usize::from(run.is_outdated);
             }
         }
         Finding {
             id: restart.id,
             has_current_disks: 2 * current_count >= aggregator_count,
+            has_outdated_positions: 2 * (current_count - outdated_count) < aggregator_count,
             follows_anchor: false,
             is_settled: false,
         }
@@ -158,9 +275,12 @@ impl Continuity {
                 position,
                 is_rolled_back: false,
                 roster,
+                is_outdated: false,
             };
             let retired = self.runs.insert(aggregator, run);
-            self.retired_run_ids.extend(retired.map(|run| run.id));
+            let retired_id = retired.map(|run| run.id);
+            self.retired_run_ids.retain(|&id| Some(id) != retired_id);
+            self.retired_run_ids.extend(retired_id);
             keep_last(&mut self.retired_run_ids, MAX_RETIRED_RUNS);
         }
     }

@@ -1,41 +1,74 @@
 //! Binds query IDs to the decision log that may have decided them.
 //!
 //! A gateway counts an acceptor's shares only after it has checked the history of that run. If the committee
-//! may have lost values, the gateway refuses every ID that its member may have used until then. See
-//! `journal/design/lost-decision-logs.md`.
+//! may have lost values, every ID that may have been used until then is *suspect*: it gets its existing value, but
+//! never a new one. See `journal/design/lost-decision-logs.md`.
 
 mod continuity;
+mod own_ids;
+mod reports;
+mod sibling_logs;
 #[cfg(test)]
 mod tests;
 mod used_timestamps;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use self::continuity::Continuity;
-use self::used_timestamps::UsedTimestamps;
+use self::continuity::{Continuity, Loss};
+use self::own_ids::{OwnIds, ProcessRecord};
+use self::reports::ReportWait;
+use self::used_timestamps::{MAX_DRIFT_MS, UsedTimestamps};
 use super::links::AggregatorAddress;
 use crate::log_history::RunPosition;
-use crate::message::{LogStatus, Rejection};
-use crate::query::QueryId;
-use crate::time::{Micros, SECOND};
+use crate::message::{LogStatus, Rejection, SiblingLog};
+use crate::query::{MAX_FUTURE_MS, QueryId};
+use crate::suspect_ids::{Lookup, SuspectIds};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::timestamp_set::TimestampSet;
 
 /// How long the driver may leave new positions unsaved.
 pub const LOG_RECORD_INTERVAL: Micros = 2 * SECOND;
-/// The age of a run from which gateways no longer wait for the loss reports of member nodes that may be down.
-const LOSS_REPORT_TIMEOUT: Micros = 2 * SECOND;
+/// How long a starting node that finds a loss waits for its siblings, which may have settled it long ago.
+const SIBLING_TIMEOUT: Micros = 2 * SECOND;
+
+/// The findings that enter [`CommitteeLog::suspects`] with the next reading of the committee's clock.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+struct Undated {
+    loss: Option<Loss>,
+    /// Whether a restart may have lost votes whose positions the previous process had not saved.
+    has_unsaved_positions: bool,
+    /// Whether the history has dropped restarts that this node has never seen.
+    has_missed_restarts: bool,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 struct CommitteeLog {
     continuity: Continuity,
     /// Whether this node has seen a query or a vote. Until then, a consortium can be founded again at once.
     is_used: bool,
-    /// The timestamps of the IDs whose values may be lost.
-    lost: TimestampSet,
-    /// The least age of a loss that enters `lost` with the next reading of the committee's clock.
-    undated_loss_age: Option<Micros>,
+    suspects: SuspectIds,
+    undated: Undated,
+    /// For each node of the member, the timestamps that its last loss has made suspect although it had not used them.
+    unused_timestamps: BTreeMap<u8, Range<u64>>,
+    reports: ReportWait,
+    /// Whether the machine has rebooted since the node last heard a quorum. Its record may then be old, and no
+    /// monotonic clock shows that the committee's clock has not gone back with it.
+    has_time_gap: bool,
+}
+
+impl CommitteeLog {
+    fn is_dated(&self) -> bool {
+        self.undated == Undated::default()
+    }
+
+    fn is_served(&self) -> bool {
+        self.is_dated() && !self.reports.lacks_min_reports()
+    }
 }
 
 /// What a member node knows of the committees' logs, as it outlives the process.
@@ -43,6 +76,8 @@ struct CommitteeLog {
 pub struct LogRecord {
     committees: BTreeMap<u8, CommitteeLog>,
     used: TimestampSet,
+    /// `None` in the record of a release that did not tell a crash from a stop.
+    process: Option<ProcessRecord>,
 }
 
 impl LogRecord {
@@ -58,64 +93,106 @@ impl LogRecord {
         };
         Self {
             committees: committees.map(|number| (number, log.clone())).collect(),
-            used: TimestampSet::default(),
+            ..Self::default()
         }
     }
 
-    /// Returns whether only time has passed between the two records.
+    /// Notes that the record is from an earlier boot of the machine.
+    pub fn mark_time_gap(&mut self) {
+        (self.committees.values_mut()).for_each(|log| log.has_time_gap = true);
+    }
+
+    /// Returns whether only a little time has passed between the two records.
     pub fn has_same_logs(&self, other: &Self) -> bool {
         self.committees == other.committees
+            && (self.process.as_ref().zip(other.process.as_ref()))
+                .is_some_and(|(process, other)| process.is_covered_by(other))
     }
+}
+
+/// Why and how long a node refuses new queries of a committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogRefusal {
+    /// The Unix time from which new IDs are not suspect.
+    pub end_ms: u64,
+    /// Whether a loss has been shown. Otherwise the node only cannot exclude one.
+    pub has_loss: bool,
 }
 
 #[derive(Default)]
 pub(super) struct LogCheck {
+    /// The number of this node, and of the member's nodes.
+    node: u8,
+    node_count: usize,
     committees: BTreeMap<u8, CommitteeLog>,
     used: UsedTimestamps,
-    /// See [`Status::lost_timestamps`](crate::message::Status::lost_timestamps). One aggregator's word is never saved.
-    relayed: BTreeMap<AggregatorAddress, TimestampSet>,
-    /// Whether each acceptor may still relay a loss that precedes its run. Its shares do not count meanwhile.
-    awaits_reports: BTreeMap<AggregatorAddress, bool>,
-    /// The last reading of the committee's clock.
-    unix_ms: u64,
-    /// Set by a new run, a first use or a loss, which the driver saves at once.
+    own_ids: OwnIds,
+    /// See [`Status::suspect_ids`](crate::message::Status::suspect_ids). One aggregator's word is never saved.
+    relayed: BTreeMap<AggregatorAddress, SuspectIds>,
+    /// The last state of each connected sibling.
+    sibling_logs: BTreeMap<u8, Vec<SiblingLog>>,
+    /// [`SIBLING_TIMEOUT`] after the first reading of the clock.
+    siblings_due_at: Micros,
+    /// When the age of each committee's undated loss was last raised.
+    loss_aged_at: BTreeMap<u8, Micros>,
+    /// Set once the record is final. The node then opens no value.
+    pub is_stopped: bool,
+    /// Set by a new run, a first use, a higher lead or a loss, which the driver saves at once.
     pub has_urgent_change: bool,
 }
 
 impl LogCheck {
-    pub fn from_record(LogRecord { committees, used }: LogRecord) -> Self {
+    /// Creates the state of node number `node` among `node_count`, from the `record` of its previous process.
+    pub fn from_record(mut record: LogRecord, node: u8, node_count: usize) -> Self {
+        for log in record.committees.values_mut() {
+            if (record.process.as_ref()).is_some_and(|process| !process.is_final) {
+                log.continuity.mark_positions_outdated();
+            }
+            log.reports.clear_runs();
+        }
         Self {
-            committees,
-            used: UsedTimestamps::new(used),
+            node,
+            node_count,
+            committees: record.committees,
+            used: UsedTimestamps::new(record.used),
+            own_ids: OwnIds::new(record.process.unwrap_or_default()),
             ..Self::default()
         }
     }
 
     pub fn create_record(&self, now: Micros) -> LogRecord {
+        let needs_earlier_ids = (self.committees.values())
+            .any(|log| !log.is_dated() || log.continuity.has_outdated_positions());
         LogRecord {
             committees: self.committees.clone(),
             used: self.used.list_older_than(0, now + LOG_RECORD_INTERVAL),
+            process: Some((self.own_ids).create_record(self.is_stopped, needs_earlier_ids)),
         }
     }
 
-    /// Returns the admitted run of `acceptor`, once [`Self::get_lost_timestamps`] has every loss that was found.
-    pub fn get_run_id(&self, acceptor: AggregatorAddress) -> Option<u32> {
-        let log = self.committees.get(&acceptor.committee)?;
-        (log.continuity.get_run_id(acceptor.aggregator)).filter(|_| log.undated_loss_age.is_none())
+    /// Takes a result of [`Self::create_record`] that is synced.
+    pub fn handle_saved(&mut self, record: &LogRecord) {
+        (record.process.iter()).for_each(|process| self.own_ids.handle_saved(process));
     }
 
-    /// Returns the timestamps of the IDs whose values this node has found that `committee` may have lost.
-    pub fn get_lost_timestamps(&self, committee: u8) -> TimestampSet {
+    /// Returns the admitted run of `acceptor`, once [`Self::get_suspect_ids`] has every loss that was found.
+    pub fn get_run_id(&self, acceptor: AggregatorAddress) -> Option<u32> {
+        let log = self.committees.get(&acceptor.committee)?;
+        (log.continuity.get_run_id(acceptor.aggregator)).filter(|_| log.is_dated())
+    }
+
+    /// Returns the IDs whose values this node has found that `committee` may have lost.
+    pub fn get_suspect_ids(&self, committee: u8) -> SuspectIds {
         let log = self.committees.get(&committee);
-        log.map(|log| log.lost.clone()).unwrap_or_default()
+        log.map(|log| log.suspects.clone()).unwrap_or_default()
     }
 
     /// Replaces the losses that `sender` relays from other member nodes.
-    pub fn set_relayed_losses(&mut self, sender: AggregatorAddress, lost: TimestampSet) {
-        if lost.list_ranges().is_empty() {
+    pub fn set_relayed_losses(&mut self, sender: AggregatorAddress, suspects: SuspectIds) {
+        if suspects.is_empty() {
             self.relayed.remove(&sender);
         } else {
-            self.relayed.insert(sender, lost);
+            self.relayed.insert(sender, suspects);
         }
     }
 
@@ -127,58 +204,67 @@ impl LogCheck {
         aggregator_count: usize,
         roster: u32,
     ) -> bool {
-        let committee = acceptor.committee;
-        let get_anchor = |check: &Self| check.committees.get(&committee)?.continuity.get_anchor();
-        let previous_anchor = get_anchor(self);
-        let is_admitted = self.check_run(acceptor, status, aggregator_count, roster);
-        // Without a new restart, earlier reports suffice, so a rolling restart never waits.
-        let may_lack_reports = get_anchor(self) != previous_anchor
-            || !self.awaits_reports.contains_key(&acceptor)
-            || (self.awaits_reports.iter())
-                .any(|(other, &awaits)| awaits && other.committee == committee);
-        let awaits_reports =
-            may_lack_reports && !status.has_all_reports && status.run_age < LOSS_REPORT_TIMEOUT;
-        self.awaits_reports.insert(acceptor, awaits_reports);
-        is_admitted && !awaits_reports
+        let log = self.committees.get(&acceptor.committee);
+        let previous_anchor = log.and_then(|log| log.continuity.get_anchor());
+        if !self.observe_position(acceptor, status.synced) {
+            self.check_run(acceptor, status, aggregator_count, roster);
+        }
+        if let Some(log) = self.committees.get_mut(&acceptor.committee) {
+            let anchor = log.continuity.get_anchor();
+            let is_new_anchor = anchor != previous_anchor;
+            (log.reports).observe_status(acceptor.aggregator, status, anchor, is_new_anchor);
+            log.has_time_gap &= !log.is_dated() || 2 * log.reports.count_runs() <= aggregator_count;
+        }
+        self.check_shares(acceptor, status.synced)
     }
 
-    /// Returns whether `acceptor` may still relay a loss that precedes its run.
-    pub fn awaits_reports(&self, acceptor: AggregatorAddress) -> bool {
-        self.awaits_reports.get(&acceptor) == Some(&true)
+    /// Records how far `acceptor` has got, and returns whether the shares of that run count.
+    pub fn check_shares(&mut self, acceptor: AggregatorAddress, synced: RunPosition) -> bool {
+        self.observe_position(acceptor, synced)
+            && self.committees.get(&acceptor.committee).is_some_and(|log| {
+                !log.reports.is_awaited(acceptor.aggregator)
+                    && !self.lacks_sibling_loss(acceptor.committee, log)
+            })
     }
 
-    /// Checks the history in `status` if its run is new, and returns whether that run is admitted.
+    /// Checks the history in the `status` of a new run, and admits that run.
     fn check_run(
         &mut self,
         acceptor: AggregatorAddress,
         status: &LogStatus,
         aggregator_count: usize,
         roster: u32,
-    ) -> bool {
-        let is_admitted = self.observe_position(acceptor, status.synced);
-        let Some(history) = status.history.as_ref().filter(|_| !is_admitted) else {
-            return is_admitted;
+    ) {
+        let Some(history) = &status.history else {
+            return;
         };
         // A handover cannot give an added committee the values that an older one has lost.
         let mut new_log = CommitteeLog::default();
         (self.committees.range(..acceptor.committee))
-            .for_each(|(_, older)| new_log.lost.merge(&older.lost));
+            .for_each(|(_, older)| new_log.suspects.merge(&older.suspects));
         let log = self.committees.entry(acceptor.committee).or_insert(new_log);
         log.is_used |= status.synced.position.shows_votes() || history.shows_votes();
-        if (log.continuity).find_loss(acceptor.aggregator, history, aggregator_count) && log.is_used
-        {
-            let age = log.undated_loss_age.get_or_insert(Micros::MAX);
-            *age = status.run_age.min(*age);
+        let found = (log.continuity).check_history(acceptor.aggregator, status, aggregator_count);
+        if log.is_used {
+            let undated = &mut log.undated;
+            undated.loss = undated
+                .loss
+                .into_iter()
+                .chain(found.loss)
+                .reduce(Loss::join);
+            if found.loss.is_some() {
+                self.loss_aged_at.remove(&acceptor.committee);
+            }
+            undated.has_unsaved_positions |= found.has_unsaved_positions;
+            undated.has_missed_restarts |= found.has_missed_restarts;
         }
         log.continuity
             .admit_run(acceptor.aggregator, status.synced, roster);
-        let is_admitted = self.observe_position(acceptor, status.synced);
-        self.has_urgent_change |= is_admitted;
-        is_admitted
+        self.has_urgent_change |= self.observe_position(acceptor, status.synced);
     }
 
     /// Records how far `acceptor` has got, and returns whether that run is admitted.
-    pub fn observe_position(&mut self, acceptor: AggregatorAddress, synced: RunPosition) -> bool {
+    fn observe_position(&mut self, acceptor: AggregatorAddress, synced: RunPosition) -> bool {
         if synced.position.shows_votes() {
             self.observe_use(acceptor.committee);
         }
@@ -193,55 +279,208 @@ impl LogCheck {
         }
     }
 
-    /// Takes the committee's clock, while a majority is heard. Returns the committees whose losses it has dated.
-    pub fn observe_clock(&mut self, unix_ms: u64, now: Micros) -> Vec<u8> {
-        self.unix_ms = unix_ms;
+    /// Takes an ID that is about to be submitted at `unix_ms`. Returns false while that must wait for a save of the record.
+    pub fn reserve_query_id(&mut self, query_id: QueryId, unix_ms: u64) -> bool {
+        let timestamp_ms = query_id.get_timestamp_ms();
+        let lead_ms = timestamp_ms.saturating_sub(unix_ms);
+        self.own_ids.observe_use(timestamp_ms);
+        self.has_urgent_change |= self.own_ids.raise_lead(lead_ms);
+        self.own_ids.is_saved(lead_ms)
+    }
+
+    /// Takes the committee's clock, while a majority is heard. Returns the committees in which IDs have become
+    /// suspect, each with whether a loss has been shown.
+    pub fn observe_clock(
+        &mut self,
+        unix_ms: u64,
+        retention_ms: u64,
+        now: Micros,
+    ) -> Vec<(u8, bool)> {
         self.used.observe_clock(unix_ms, now);
-        let mut committees = Vec::new();
+        if self.own_ids.observe_clock(unix_ms, retention_ms, now) {
+            self.siblings_due_at = now + SIBLING_TIMEOUT;
+            self.has_urgent_change = true;
+        }
+        let awaits_siblings =
+            self.sibling_logs.len() + 1 < self.node_count && now < self.siblings_due_at;
         for (&committee, log) in &mut self.committees {
-            if let Some(age) = log.undated_loss_age.take() {
-                log.lost.merge(&self.used.list_older_than(age, now));
-                committees.push(committee);
-                self.has_urgent_change = true;
+            if let Some(loss) = &mut log.undated.loss {
+                let aged_at = self.loss_aged_at.insert(committee, now).unwrap_or(now);
+                loss.age = loss.age.saturating_add(now.saturating_sub(aged_at));
             }
         }
-        committees
+        let due = self.committees.iter().filter(|&(&committee, log)| {
+            let must_wait = log.undated.loss.is_some()
+                && (awaits_siblings || self.needs_time_confirmation(committee, log));
+            !log.is_dated() && !must_wait
+        });
+        let due = Vec::from_iter(due.map(|(&number, log)| (number, log.undated.loss.is_some())));
+        for &(committee, _) in &due {
+            self.date_findings(committee, now);
+        }
+        due
     }
 
-    /// Returns the end of a range of lost IDs of `committee` that has `timestamp_ms`.
-    fn find_lost_end_ms(&self, committee: u8, timestamp_ms: u64) -> Option<u64> {
-        let relayed = (self.relayed.iter()).filter(|(sender, _)| sender.committee == committee);
-        let own = self.committees.get(&committee).map(|log| &log.lost);
-        let sets = relayed.map(|(_, lost)| lost).chain(own);
-        sets.filter_map(|lost| Some(lost.find_range(timestamp_ms)?.end))
-            .max()
+    /// Returns whether `committee` has a loss that only the wall clocks could date, and no other node has dated.
+    fn needs_time_confirmation(&self, committee: u8, log: &CommitteeLog) -> bool {
+        let Some(loss) = log.undated.loss.filter(|_| log.has_time_gap) else {
+            return false;
+        };
+        // A report of this loss reaches at least this far, and that of an earlier one does not.
+        let lost_at_ms = (self.own_ids.unix_ms).saturating_sub(loss.age / MILLISECOND);
+        let timestamp_ms = lost_at_ms.saturating_add(MAX_FUTURE_MS - MAX_DRIFT_MS);
+        let is_reported = (self.list_relayed(committee))
+            .flat_map(|suspects| suspects.find_ranges(timestamp_ms))
+            .any(|(lookup, _)| lookup != Lookup::AnyValue);
+        !is_reported
+            && self
+                .find_serving_sibling(committee, loss.restart_id)
+                .is_none()
     }
 
-    /// Returns until when new query IDs are refused, if some committee's lost ones include the present.
-    pub fn find_refusal_end_ms(&self) -> Option<u64> {
-        let committees = self.committees.keys();
-        committees
-            .filter_map(|&committee| self.find_lost_end_ms(committee, self.unix_ms))
-            .max()
+    fn list_relayed(&self, committee: u8) -> impl Iterator<Item = &SuspectIds> {
+        let relayed =
+            (self.relayed.iter()).filter(move |(sender, _)| sender.committee == committee);
+        relayed.map(|(_, suspects)| suspects)
     }
 
-    /// Rejects an ID whose value `committee` may have lost. While that holds for new IDs too, the rejection is provisional.
-    pub fn check_query_id(&self, committee: u8, query_id: QueryId) -> Result<(), Rejection> {
-        let is_lost = |timestamp_ms| self.find_lost_end_ms(committee, timestamp_ms).is_some();
-        if (self.committees.get(&committee)).is_some_and(|log| log.undated_loss_age.is_some()) {
-            Err(Rejection::Unavailable)
-        } else if !is_lost(query_id.get_timestamp_ms()) {
-            Ok(())
-        } else if is_lost(self.unix_ms) {
-            Err(Rejection::Unavailable)
-        } else {
-            Err(Rejection::Expired)
+    /// Returns whether the node refuses a committee's queries until [`Self::confirm_time`].
+    pub fn awaits_time_confirmation(&self) -> bool {
+        (self.committees.iter()).any(|(&number, log)| self.needs_time_confirmation(number, log))
+    }
+
+    /// Takes the operator's word that the committee's clock is right.
+    pub fn confirm_time(&mut self) {
+        (self.committees.values_mut()).for_each(|log| log.has_time_gap = false);
+        self.has_urgent_change = true;
+    }
+
+    fn date_findings(&mut self, committee: u8, now: Micros) {
+        let undated = self.committees[&committee].undated.clone();
+        let settled = (undated.loss)
+            .and_then(|loss| self.find_serving_sibling(committee, loss.restart_id))
+            .map(|sibling| sibling.suspects.clone());
+        let Some(log) = self.committees.get_mut(&committee) else {
+            return;
+        };
+        (log.undated, log.has_time_gap) = (Undated::default(), false);
+        self.has_urgent_change = true;
+        if let Some(loss) = undated.loss {
+            let lost = self.used.list_older_than(loss.age, now);
+            if let Some(range) = lost.find_range(self.own_ids.unix_ms) {
+                // The siblings date the same loss a little differently.
+                let end_ms = range.end.saturating_add(MAX_DRIFT_MS);
+                log.unused_timestamps
+                    .insert(self.node, self.own_ids.find_unused(&self.used, end_ms, now));
+            }
+            let Some(settled) = &settled else {
+                return (log.suspects)
+                    .insert_timestamps(Lookup::VotedBefore(loss.end_epoch), &lost);
+            };
+            // The member has answered IDs since that loss, and they must keep their answers.
+            log.suspects.merge(settled);
+        }
+        let mut own_ids = self.own_ids.get_earlier_ids().clone();
+        if undated.has_missed_restarts || settled.is_some() {
+            own_ids.insert_range(self.own_ids.get_current_ids());
+        }
+        log.suspects.insert_timestamps(Lookup::AnyValue, &own_ids);
+    }
+
+    /// Returns the strictest lookup for an ID with `timestamp_ms` in `committee`, and the end of its suspect ranges.
+    fn find_suspicion(&self, committee: u8, timestamp_ms: u64) -> Option<(Lookup, u64)> {
+        let log = self.committees.get(&committee);
+        let sets = (self.list_relayed(committee)).chain(log.map(|log| &log.suspects));
+        let unused = log.and_then(|log| self.find_unused_timestamps(log));
+        let clip_range = |(lookup, range): (Lookup, &Range<u64>)| {
+            // A range that ends later is from another loss.
+            let unused = (unused.as_ref())
+                .filter(|unused| lookup != Lookup::AnyValue && range.end <= unused.end);
+            let end_ms = unused.map_or(range.end, |unused| unused.start.min(range.end));
+            (timestamp_ms < end_ms).then_some((lookup, end_ms))
+        };
+        sets.flat_map(|suspects| suspects.find_ranges(timestamp_ms))
+            .filter_map(clip_range)
+            .reduce(|first, second| (first.0.min(second.0), first.1.max(second.1)))
+    }
+
+    /// Returns the timestamps that no node of the member had used before the last loss, if all have said so.
+    fn find_unused_timestamps(&self, log: &CommitteeLog) -> Option<Range<u64>> {
+        let ranges = log.unused_timestamps.values().cloned();
+        ranges
+            .reduce(|first, second| first.start.max(second.start)..first.end.min(second.end))
+            .filter(|_| log.unused_timestamps.len() >= self.node_count)
+    }
+
+    /// Returns the refusal of new query IDs of `committee`, if its suspect ones include the present.
+    pub fn find_refusal(&self, committee: u8) -> Option<LogRefusal> {
+        let (lookup, end_ms) = self.find_suspicion(committee, self.own_ids.unix_ms)?;
+        let has_loss = lookup != Lookup::AnyValue;
+        Some(LogRefusal { end_ms, has_loss })
+    }
+
+    /// Returns whether no new query of `committee` can get a verdict.
+    pub fn refuses_new_queries(&self, committee: u8) -> bool {
+        self.find_refusal(committee).is_some()
+            || (self.committees.get(&committee)).is_some_and(|log| !log.is_dated())
+    }
+
+    /// Returns the longest result of [`Self::find_refusal`].
+    pub fn find_longest_refusal(&self) -> Option<LogRefusal> {
+        let refusals = (self.committees.keys()).filter_map(|&number| self.find_refusal(number));
+        refusals.max_by_key(|refusal| refusal.end_ms)
+    }
+
+    /// Returns the rejection of a suspect ID without a value. While new IDs are suspect too, it is provisional.
+    pub fn get_rejection(&self, committee: u8) -> Rejection {
+        match self.find_refusal(committee) {
+            Some(_) => Rejection::Unavailable,
+            None => Rejection::Expired,
         }
     }
 
-    /// Like [`Self::check_query_id`], for a value that has just been opened. A loss may have been found meanwhile.
-    pub fn admit_opening(&mut self, committee: u8, query_id: QueryId) -> Result<(), Rejection> {
-        self.check_query_id(committee, query_id)?;
+    /// Returns the lookup to which `query_id` is restricted, if it is suspect.
+    pub fn check_query_id(
+        &self,
+        committee: u8,
+        query_id: QueryId,
+    ) -> Result<Option<Lookup>, Rejection> {
+        if (self.committees.get(&committee)).is_some_and(|log| !log.is_dated()) {
+            return Err(Rejection::Unavailable);
+        }
+        let suspicion = self.find_suspicion(committee, query_id.get_timestamp_ms());
+        Ok(suspicion.map(|(lookup, _)| lookup))
+    }
+
+    /// Rejects the outcome of a query that has run under `lookup`, if a loss that was found meanwhile needs a stricter one.
+    pub fn check_outcome(
+        &self,
+        committee: u8,
+        query_id: QueryId,
+        lookup: Option<Lookup>,
+    ) -> Result<(), Rejection> {
+        match self.check_query_id(committee, query_id)? {
+            Some(required) if lookup.is_none_or(|used| required < used) => {
+                Err(Rejection::Unavailable)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_outcome`], for a value that this node has just opened.
+    pub fn admit_opening(
+        &mut self,
+        committee: u8,
+        query_id: QueryId,
+        lookup: Option<Lookup>,
+    ) -> Result<(), Rejection> {
+        self.check_outcome(committee, query_id, lookup)?;
+        if self.is_stopped {
+            return Err(Rejection::Unavailable);
+        }
+        if (self.committees.get(&committee)).is_some_and(|log| log.reports.lacks_min_reports()) {
+            return Err(Rejection::TooFewResponders);
+        }
         self.used.observe_opening(query_id.get_timestamp_ms());
         Ok(())
     }

@@ -66,6 +66,8 @@ impl Scenario {
             },
             run_age: 0,
             has_all_reports: true,
+            has_min_reports: true,
+            restart_ages: Vec::new(),
             history: Some(self.history.clone().into()),
         };
         self.check
@@ -78,7 +80,10 @@ impl Scenario {
         let mut has_loss = false;
         for unix_s in start_s..start_s + duration_s {
             self.now += SECOND;
-            has_loss |= !self.check.observe_clock(unix_s * 1000, self.now).is_empty();
+            has_loss |= !self
+                .check
+                .observe_clock(unix_s * 1000, DAY_S * 1000, self.now)
+                .is_empty();
         }
         has_loss
     }
@@ -90,12 +95,22 @@ impl Scenario {
     }
 
     fn restart_gateway(&mut self) {
-        self.check = LogCheck::from_record(self.check.create_record(self.now));
+        self.check.is_stopped = true;
+        self.crash_gateway();
+    }
+
+    fn crash_gateway(&mut self) {
+        self.check = LogCheck::from_record(self.check.create_record(self.now), 0, 1);
         self.now = 0;
     }
 
-    fn check_id(&self, unix_s: u64) -> Result<(), Rejection> {
+    fn find_lookup(&self, unix_s: u64) -> Result<Option<Lookup>, Rejection> {
         (self.check).check_query_id(0, QueryKey::create_first_in_bucket(unix_s).query_id)
+    }
+
+    /// Returns the rejection of an ID without a value.
+    fn check_id(&self, unix_s: u64) -> Result<(), Rejection> {
+        (self.find_lookup(unix_s)?).map_or(Ok(()), |_| Err(self.check.get_rejection(0)))
     }
 }
 
@@ -194,6 +209,8 @@ fn shares_of_a_replaced_process_never_count_again() {
 #[test]
 fn loss_refuses_provisionally_until_new_ids_are_served() {
     let mut scenario = Scenario::start();
+    let last_id = QueryKey::create_first_in_bucket(NOW_S + 62).query_id;
+    scenario.check.reserve_query_id(last_id, NOW_S * 1000);
     scenario.empty_all_disks();
     assert_eq!(scenario.check_id(NOW_S + 70), Err(Rejection::Unavailable));
     scenario.run_clock(NOW_S + 1, 60);
@@ -203,7 +220,7 @@ fn loss_refuses_provisionally_until_new_ids_are_served() {
         assert_eq!(scenario.check_id(unix_s), Err(Rejection::Expired));
     }
     assert_eq!(scenario.check_id(NOW_S + 62), Ok(()));
-    assert_eq!(scenario.check.find_refusal_end_ms(), None);
+    assert_eq!(scenario.check.find_longest_refusal(), None);
 }
 
 #[test]
@@ -213,7 +230,7 @@ fn gateway_that_was_down_during_a_loss_expires_the_ids_of_its_downtime_until_the
     scenario.empty_all_disks();
     let mut status = scenario.start_run(0, 2);
     (scenario.check, scenario.now, status.run_age) =
-        (LogCheck::from_record(record), 0, 1000 * SECOND);
+        (LogCheck::from_record(record, 0, 1), 0, 1000 * SECOND);
     scenario.check.check_status(get_address(0), &status, 3, 0);
     assert!(scenario.run_clock(NOW_S + 3000, 1));
     assert_eq!(scenario.check_id(NOW_S + 2060), Err(Rejection::Expired));
@@ -251,7 +268,7 @@ fn added_committee_inherits_the_lost_ids_of_older_ones() {
     let query_id = QueryKey::create_first_in_bucket(NOW_S).query_id;
     assert_eq!(
         scenario.check.check_query_id(1, query_id),
-        Err(Rejection::Expired)
+        Ok(Some(Lookup::VotedBefore(0)))
     );
 }
 
@@ -268,4 +285,131 @@ fn false_position_ends_with_the_replacement_of_its_aggregator() {
     scenario.add_restart(3, [Some((2, 10)), Some((1, 10)), None], true);
     scenario.start_run(0, 3);
     assert!(!scenario.run_clock(NOW_S + 1, 1));
+}
+
+#[test]
+fn recovery_that_keeps_failing_displaces_no_complete_restart() {
+    let mut scenario = Scenario::start();
+    let founding = scenario.history.list_restarts()[0].clone();
+    for epoch in 2..2 + 2 * MAX_RESTARTS as u32 {
+        scenario.add_restart(epoch, [Some((1, 10)); 3], false);
+    }
+    scenario.add_restart(200, [Some((1, 10)); 3], true);
+    assert_eq!(scenario.history.list_restarts()[0], founding);
+    scenario.start_run(0, 200);
+    assert!(!scenario.run_clock(NOW_S + 1, 1));
+}
+
+#[test]
+fn original_disks_with_a_full_history_are_a_loss_after_empty_ones() {
+    let mut scenario = Scenario::start();
+    for epoch in 2..2 + MAX_RESTARTS as u32 {
+        scenario.add_restart(epoch, [Some((epoch - 1, 10)); 3], true);
+    }
+    scenario.start_run(0, 100);
+    scenario.run_clock(NOW_S + 1, 1);
+    let original = scenario.history.clone();
+    scenario.empty_all_disks();
+    scenario.run_clock(NOW_S + 2, 100);
+    let query_id = QueryKey::create_first_in_bucket(NOW_S + 100).query_id;
+    assert!(
+        scenario
+            .check
+            .reserve_query_id(query_id, (NOW_S + 101) * 1000)
+    );
+    scenario.history = original;
+    scenario.add_restart(101, [Some((100, 10)); 3], true);
+    scenario.start_run(0, 101);
+    scenario.run_clock(NOW_S + 102, 1);
+    assert_eq!(
+        scenario.find_lookup(NOW_S + 100),
+        Ok(Some(Lookup::VotedBefore(0)))
+    );
+}
+
+#[test]
+fn id_beyond_the_lead_waits_for_a_save_and_is_suspect_after_a_crash() {
+    let mut scenario = Scenario::start();
+    let query_id = QueryKey::create_first_in_bucket(NOW_S + 20).query_id;
+    assert!(!scenario.check.reserve_query_id(query_id, NOW_S * 1000));
+    let record = scenario.check.create_record(scenario.now);
+    scenario.check.handle_saved(&record);
+    assert!(scenario.check.reserve_query_id(query_id, NOW_S * 1000));
+    scenario.crash_gateway();
+    scenario.add_restart(2, [Some((1, 10)); 3], true);
+    scenario.start_run(0, 2);
+    scenario.run_clock(NOW_S + 1, 1);
+    assert_eq!(scenario.find_lookup(NOW_S + 20), Ok(Some(Lookup::AnyValue)));
+    assert_eq!(scenario.find_lookup(NOW_S + 42), Ok(None));
+}
+
+/// Returns the state of node 0 of two, and that of its sibling, which both know the founding runs.
+fn start_siblings() -> (LogCheck, Scenario) {
+    let mut scenario = Scenario::start();
+    scenario.check.is_stopped = true;
+    let record = scenario.check.create_record(scenario.now);
+    scenario.check = LogCheck::from_record(record.clone(), 1, 2);
+    (LogCheck::from_record(record, 0, 2), scenario)
+}
+
+fn create_status(run_id: u32, epoch: u32, history: &LogHistory) -> LogStatus {
+    LogStatus {
+        synced: RunPosition {
+            run_id,
+            position: create_position(epoch, 10),
+        },
+        run_age: 0,
+        has_all_reports: true,
+        has_min_reports: true,
+        history: Some(history.clone().into()),
+        restart_ages: Vec::new(),
+    }
+}
+
+#[test]
+fn replaced_majority_forms_no_quorum_once_a_sibling_knows_the_replacements() {
+    let (mut isolated, mut sibling) = start_siblings();
+    let history = sibling.history.clone();
+    let replaced = create_status(3, 1, &history);
+    assert!(isolated.check_status(get_address(1), &replaced, 3, 0));
+    sibling.empty_all_disks();
+    isolated.handle_sibling_logs(1, sibling.check.list_sibling_logs(false), 0);
+    // The sibling has never heard of the run that a replaced machine starts later.
+    let restarted = create_status(99, 2, &history);
+    assert!(!isolated.check_status(get_address(2), &restarted, 3, 0));
+    isolated.remove_sibling(1);
+    let mut isolated = LogCheck::from_record(isolated.create_record(0), 0, 2);
+    assert!(!isolated.check_status(get_address(1), &replaced, 3, 0));
+    let replacement = create_status(100, 1, &sibling.history);
+    assert!(isolated.check_status(get_address(1), &replacement, 3, 0));
+}
+
+#[test]
+#[should_panic(expected = "a replaced process counts")]
+fn known_issue_a_replaced_majority_that_still_runs_forms_a_quorum_for_a_node_without_siblings() {
+    let (mut isolated, mut sibling) = start_siblings();
+    let replaced = create_status(3, 1, &sibling.history);
+    sibling.empty_all_disks();
+    let is_counted = isolated.check_status(get_address(1), &replaced, 3, 0);
+    assert!(!is_counted, "a replaced process counts");
+}
+
+#[test]
+fn record_of_an_earlier_founding_suspects_no_id_that_a_sibling_has_served_since() {
+    let (stale, mut scenario) = start_siblings();
+    scenario.check = LogCheck::from_record(LogRecord::default(), 1, 2);
+    scenario.empty_all_disks();
+    assert!(!scenario.run_clock(NOW_S + 2, 3));
+    let sibling_logs = std::mem::replace(&mut scenario.check, stale).list_sibling_logs(true);
+    scenario.start_run(0, 1);
+    assert!(
+        !scenario.run_clock(NOW_S + 5, 1),
+        "the node has not waited for its sibling"
+    );
+    scenario
+        .check
+        .handle_sibling_logs(1, sibling_logs, scenario.now);
+    assert!(scenario.run_clock(NOW_S + 6, 1));
+    assert_eq!(scenario.find_lookup(NOW_S), Ok(Some(Lookup::AnyValue)));
+    assert_eq!(scenario.find_lookup(NOW_S + 2), Ok(None));
 }

@@ -8,8 +8,8 @@ use crate::time::{MILLISECOND, Micros};
 use crate::timestamp_set::TimestampSet;
 
 /// A reading that differs from the expected one by more than this is a step of the clock.
-const MAX_DRIFT_MS: u64 = 1_000;
-const MARGIN_MS: u64 = MAX_FUTURE_MS + MAX_DRIFT_MS;
+pub(super) const MAX_DRIFT_MS: u64 = 1_000;
+pub(super) const MARGIN_MS: u64 = MAX_FUTURE_MS + MAX_DRIFT_MS;
 
 /// A reading of the committee's clock, which the monotonic clock continues.
 #[derive(Clone, Copy)]
@@ -37,15 +37,24 @@ struct Readings {
 pub(super) struct UsedTimestamps {
     /// This node's own openings, and all that precedes the clock's last step or this process.
     recorded: TimestampSet,
+    /// `recorded` at the start of this process.
+    loaded: TimestampSet,
     readings: Option<Readings>,
 }
 
 impl UsedTimestamps {
     pub fn new(recorded: TimestampSet) -> Self {
         Self {
+            loaded: recorded.clone(),
             recorded,
             readings: None,
         }
+    }
+
+    /// Returns the end of the last range that earlier processes have recorded and that starts before `limit_ms`.
+    pub fn get_loaded_end_ms(&self, limit_ms: u64) -> u64 {
+        let mut ranges = self.loaded.list_ranges().iter();
+        (ranges.rfind(|range| range.start < limit_ms)).map_or(0, |range| range.end)
     }
 
     /// Takes the committee's clock, while a majority is heard.

@@ -34,7 +34,7 @@ fn create_status(ping_time: Micros) -> Status {
         schedule: None,
         budget_use: None,
         log: None,
-        lost_timestamps: Default::default(),
+        suspect_ids: Default::default(),
         member_round_trip: 0,
         echo: Some(ping_time),
         now: Now {

@@ -1,0 +1,152 @@
+//! Bounds the timestamps of the query IDs that this node itself has submitted, in this process and the previous one.
+//!
+//! A crash forgets the positions of the last answers, but not these bounds: an ID that is further ahead of the
+//! committee's clock than the saved *lead* waits until a higher lead is saved.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::LOG_RECORD_INTERVAL;
+use super::used_timestamps::{MARGIN_MS, UsedTimestamps};
+use crate::query::MAX_FUTURE_MS;
+use crate::time::{MILLISECOND, Micros};
+use crate::timestamp_set::TimestampSet;
+
+/// The lead that every record covers.
+const MIN_LEAD_MS: u64 = 500;
+/// How far two readings of the committee's clock may disagree.
+const CLOCK_ERROR_MS: u64 = 500;
+/// An idle node saves its record this often.
+const IDLE_SAVE_INTERVAL_MS: u64 = 10_000;
+/// How long a process may have run after its last save. Without a limit, clocks that boot far ahead would stop queries.
+const MAX_UNSAVED_MS: u64 = 3 * IDLE_SAVE_INTERVAL_MS;
+
+/// The part of a [`LogRecord`](super::LogRecord) that describes the process which saved it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ProcessRecord {
+    /// The last reading of the committee's clock, or 0 without one.
+    unix_ms: u64,
+    lead_ms: u64,
+    /// Whether the process has opened no value since.
+    pub is_final: bool,
+    /// The IDs of earlier processes whose positions are still unknown.
+    earlier_ids: TimestampSet,
+}
+
+impl ProcessRecord {
+    /// Returns whether saving `self` would add nothing of importance to `saved`.
+    pub fn is_covered_by(&self, saved: &Self) -> bool {
+        (self.lead_ms, self.is_final) == (saved.lead_ms, saved.is_final)
+            && self.unix_ms.abs_diff(saved.unix_ms) < IDLE_SAVE_INTERVAL_MS
+    }
+}
+
+#[derive(Default)]
+pub(super) struct OwnIds {
+    previous: ProcessRecord,
+    /// Those of the earlier processes, from the first reading on.
+    earlier_ids: TimestampSet,
+    /// The first reading of the committee's clock, and its local time.
+    first_reading: Option<(u64, Micros)>,
+    /// The last reading.
+    pub unix_ms: u64,
+    /// Above every ID that this process has submitted.
+    end_ms: u64,
+    lead_ms: u64,
+    saved_lead_ms: u64,
+}
+
+impl OwnIds {
+    pub fn new(previous: ProcessRecord) -> Self {
+        Self {
+            previous,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the record of this process. `needs_earlier_ids` is false once current positions have replaced the saved ones.
+    pub fn create_record(&self, is_final: bool, needs_earlier_ids: bool) -> ProcessRecord {
+        if self.first_reading.is_none() {
+            return ProcessRecord {
+                is_final: is_final && self.previous.is_final,
+                ..self.previous.clone()
+            };
+        }
+        ProcessRecord {
+            unix_ms: self.unix_ms,
+            lead_ms: self.lead_ms,
+            is_final,
+            earlier_ids: match needs_earlier_ids {
+                true => self.earlier_ids.clone(),
+                false => TimestampSet::EMPTY,
+            },
+        }
+    }
+
+    pub fn handle_saved(&mut self, record: &ProcessRecord) {
+        self.saved_lead_ms = record.lead_ms.min(self.lead_ms);
+    }
+
+    /// Takes the committee's clock. Returns whether this is its first reading.
+    pub fn observe_clock(&mut self, unix_ms: u64, retention_ms: u64, now: Micros) -> bool {
+        self.unix_ms = unix_ms;
+        if self.first_reading.is_some() {
+            return false;
+        }
+        self.first_reading = Some((unix_ms, now));
+        let saved_ms = self.previous.unix_ms;
+        let stopped_ms = match unix_ms.checked_sub(saved_ms) {
+            _ if self.previous.is_final => saved_ms,
+            Some(elapsed_ms) => saved_ms + elapsed_ms.min(MAX_UNSAVED_MS),
+            None => saved_ms.saturating_add(LOG_RECORD_INTERVAL / MILLISECOND),
+        };
+        let lead_ms = self.previous.lead_ms.clamp(MIN_LEAD_MS, MAX_FUTURE_MS);
+        self.earlier_ids = self.previous.earlier_ids.clone();
+        self.earlier_ids.insert_range(
+            saved_ms.saturating_sub(retention_ms + CLOCK_ERROR_MS)
+                ..stopped_ms.saturating_add(lead_ms + CLOCK_ERROR_MS),
+        );
+        true
+    }
+
+    /// Takes an ID that is about to be submitted.
+    pub fn observe_use(&mut self, timestamp_ms: u64) {
+        self.end_ms = self.end_ms.max(timestamp_ms + 1);
+    }
+
+    /// Raises the lead to at least `lead_ms`, and returns whether it has changed.
+    pub fn raise_lead(&mut self, lead_ms: u64) -> bool {
+        let is_too_low = lead_ms > self.lead_ms.max(MIN_LEAD_MS);
+        if is_too_low {
+            self.lead_ms = (2 * lead_ms).min(MAX_FUTURE_MS).max(lead_ms);
+        }
+        is_too_low
+    }
+
+    /// Returns whether the saved record covers an ID that is `lead_ms` ahead.
+    pub fn is_saved(&self, lead_ms: u64) -> bool {
+        lead_ms <= self.saved_lead_ms.max(MIN_LEAD_MS)
+    }
+
+    /// Returns the IDs that the earlier processes may have opened after their last save.
+    pub fn get_earlier_ids(&self) -> &TimestampSet {
+        &self.earlier_ids
+    }
+
+    /// Returns the IDs that this process has submitted.
+    pub fn get_current_ids(&self) -> Range<u64> {
+        0..self.end_ms.min(self.unix_ms.saturating_add(MARGIN_MS))
+    }
+
+    /// Returns the timestamps up to `end_ms` that are above every ID which this node has submitted, even if its
+    /// record was old or lost.
+    pub fn find_unused(&self, used: &UsedTimestamps, end_ms: u64, now: Micros) -> Range<u64> {
+        let Some((first_ms, read_at)) = self.first_reading else {
+            return end_ms..end_ms;
+        };
+        let started_ms = (self.unix_ms).saturating_sub(now.saturating_sub(read_at) / MILLISECOND);
+        let earlier_end_ms = first_ms.max(started_ms).saturating_add(MARGIN_MS);
+        (earlier_end_ms.max(used.get_loaded_end_ms(end_ms))).max(self.end_ms)..end_ms
+    }
+}

@@ -1,0 +1,68 @@
+//! What the nodes of one member tell each other of the decision logs.
+
+use super::used_timestamps::MAX_DRIFT_MS;
+use super::{CommitteeLog, LogCheck};
+use crate::log_history::RestartId;
+use crate::message::SiblingLog;
+use crate::time::Micros;
+
+impl LogCheck {
+    /// Returns the state for the siblings. `is_serving` is whether this node counts a quorum's shares.
+    pub fn list_sibling_logs(&self, is_serving: bool) -> Vec<SiblingLog> {
+        let create_log = |(&committee, log): (&u8, &CommitteeLog)| SiblingLog {
+            committee,
+            retired_run_ids: log.continuity.list_retired_run_ids(),
+            last_loss: log.continuity.get_last_loss(),
+            served_restarts: match is_serving && log.is_served() {
+                true => log.continuity.list_recent_restarts(),
+                false => Vec::new(),
+            },
+            suspects: log.suspects.clone(),
+            unused_timestamps: log.unused_timestamps.get(&self.node).cloned(),
+        };
+        self.committees.iter().map(create_log).collect()
+    }
+
+    /// Takes the result of [`Self::list_sibling_logs`] at sibling `node`.
+    pub fn handle_sibling_logs(&mut self, node: u8, sibling_logs: Vec<SiblingLog>, now: Micros) {
+        for sibling in &sibling_logs {
+            let Some(log) = self.committees.get_mut(&sibling.committee) else {
+                continue;
+            };
+            self.has_urgent_change |= log.continuity.retire_runs(&sibling.retired_run_ids);
+            if let Some(timestamps) = &sibling.unused_timestamps {
+                log.unused_timestamps.insert(node, timestamps.clone());
+                // The sibling may have seen a lost vote that this node has not.
+                let own = log.unused_timestamps.get(&self.node);
+                if own.is_none_or(|own| own.end.saturating_add(MAX_DRIFT_MS) < timestamps.end) {
+                    let own = self.own_ids.find_unused(&self.used, timestamps.end, now);
+                    log.unused_timestamps.insert(self.node, own);
+                }
+            }
+        }
+        self.sibling_logs.insert(node, sibling_logs);
+    }
+
+    pub fn remove_sibling(&mut self, node: u8) {
+        self.sibling_logs.remove(&node);
+    }
+
+    pub(super) fn list_logs_of_siblings(&self, committee: u8) -> impl Iterator<Item = &SiblingLog> {
+        (self.sibling_logs.values().flatten()).filter(move |log| log.committee == committee)
+    }
+
+    /// Returns whether a sibling has found a loss in a restart that no run of `committee` has shown here.
+    /// Those runs may then be replaced processes.
+    pub(super) fn lacks_sibling_loss(&self, committee: u8, log: &CommitteeLog) -> bool {
+        (self.list_logs_of_siblings(committee))
+            .filter_map(|sibling| sibling.last_loss)
+            .any(|id| !log.continuity.has_sighted(id))
+    }
+
+    /// Returns a sibling that has checked the restart `id`, and has served queries since.
+    pub(super) fn find_serving_sibling(&self, committee: u8, id: RestartId) -> Option<&SiblingLog> {
+        (self.list_logs_of_siblings(committee))
+            .filter(|sibling| sibling.served_restarts.contains(&id))
+            .max_by_key(|sibling| sibling.last_loss)
+    }
+}

@@ -1,0 +1,245 @@
+//! What query IDs get after a loss of values that is shown, or that a crash has made impossible to exclude.
+
+use nilhaven_manifest::MemberId;
+use nilhaven_protocol::member::Outcome;
+use nilhaven_protocol::message::Rejection;
+use nilhaven_protocol::timing::QUERY_DEADLINE;
+use nilhaven_simulator::DiskFault::{self, ProcessKilled, Replaced, UnsyncedLost};
+
+use crate::covering::*;
+use crate::lost_values::*;
+use crate::*;
+
+fn crash_members(cluster: &mut Cluster, fault: DiskFault) {
+    let mut nodes = cluster.list_nodes();
+    nodes.retain(|node| matches!(node, NodeId::Member { .. }));
+    restart_together(cluster, &nodes, fault);
+}
+
+/// Starts a cluster whose member nodes have run for longer than an ID may be ahead of the clock.
+fn start_old_system() -> Cluster {
+    let mut cluster = start_system(1);
+    cluster.run_for(EXPIRY_TIME);
+    cluster
+}
+
+#[test]
+fn crash_of_every_node_right_after_an_answer_gives_no_second_one_from_slightly_old_disks() {
+    for lead_ms in [0, 30_000] {
+        let mut cluster = start_system(1);
+        let earlier_request = decide_request(&mut cluster, QUERIER);
+        // The members save these positions, and their next save is after the crash.
+        crash_members(&mut cluster, ProcessKilled);
+        cluster.run_for(SECOND);
+        back_up_disks(&mut cluster);
+        let request = Request::new(QUERIER.0, cluster.get_unix_ms() + lead_ms, 0);
+        get_sums(run_request(&mut cluster, request));
+        crash_members(&mut cluster, UnsyncedLost);
+        restore_disks(&mut cluster, &A[..3]);
+        assert_request_expires(&mut cluster, request);
+        assert_answer_is_retained(&mut cluster, earlier_request);
+    }
+}
+
+#[test]
+fn kill_of_every_node_makes_no_id_suspect_if_the_markers_are_intact() {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    let unused_request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    let nodes = cluster.list_nodes();
+    restart_together(&mut cluster, &nodes, ProcessKilled);
+    cluster.run_for(2 * SECOND);
+    get_sums(run_request(&mut cluster, unused_request));
+}
+
+#[test]
+fn power_failure_with_a_lost_disk_keeps_an_answer_that_has_one_vote_left() {
+    let mut cluster = start_system(1);
+    let request = decide_request_without_a2(&mut cluster);
+    cluster.crash_node(A[0], Replaced);
+    let nodes = cluster.list_nodes();
+    restart_together(&mut cluster, &nodes, UnsyncedLost);
+    cluster.run_for(2 * SECOND);
+    assert_answer_is_retained(&mut cluster, request);
+    assert_eq!(cluster.check_history(), Ok(()));
+}
+
+#[test]
+fn clocks_that_boot_far_ahead_after_a_power_failure_stop_no_later_query() {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    set_clocks(&mut cluster, DAY_MS);
+    let nodes = cluster.list_nodes();
+    restart_together(&mut cluster, &nodes, UnsyncedLost);
+    cluster.run_for(3 * SECOND);
+    set_clocks(&mut cluster, 0);
+    cluster.run_for(30 * SECOND);
+    decide_request(&mut cluster, QUERIER);
+}
+
+#[test]
+fn loss_keeps_the_answers_that_a_quorum_still_holds_and_refuses_new_ids_for_seconds() {
+    let mut cluster = start_old_system();
+    let kept_request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    let expected = get_sums(run_request(&mut cluster, kept_request));
+    back_up_disks(&mut cluster);
+    let lost_request = decide_request(&mut cluster, QUERIER);
+    restore_disks(&mut cluster, &A[..3]);
+    cluster.change_levels(OWNER);
+    cluster.run_for(3 * SECOND);
+    decide_request(&mut cluster, QUERIER);
+    // A lookup overwrites no vote, so it can be repeated, also with an acceptor down.
+    assert_eq!(get_sums(run_request(&mut cluster, kept_request)), expected);
+    cluster.kill_node(A[2]);
+    cluster.run_for(SECOND);
+    assert_eq!(get_sums(run_request(&mut cluster, kept_request)), expected);
+    let expired = Outcome::Rejected(Rejection::Expired);
+    assert_eq!(run_request(&mut cluster, lost_request), expired);
+    assert_eq!(cluster.check_history(), Ok(()));
+}
+
+#[test]
+fn short_refusal_spares_no_id_that_a_sibling_has_used() {
+    for is_sibling_down in [false, true] {
+        let mut cluster = start_old_system();
+        let sibling = cluster.list_member_nodes(QUERIER)[1];
+        cluster.hold_frames(|frame| matches!(frame.message, Message::Sibling(_)));
+        cluster.run_for(2 * SECOND);
+        let request = Request::new(QUERIER.0, cluster.get_unix_ms() + 50_000, 0);
+        cluster.submit_request(request, 1);
+        cluster.run_for(QUERY_DEADLINE);
+        get_sums(cluster.answers.pop().unwrap().outcome);
+        cluster.hold_frames(|_| false);
+        if is_sibling_down {
+            cluster.kill_node(sibling);
+        }
+        restart_together(&mut cluster, &A[..3], Replaced);
+        assert_request_expires(&mut cluster, request);
+    }
+}
+
+#[test]
+fn lookup_counts_no_copy_of_a_value_that_was_never_chosen() {
+    let mut cluster = start_system(1);
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    cluster.hold_frames(|frame| is_accept(frame) && frame.receiver != frame.sender);
+    run_request(&mut cluster, request);
+    cluster.run_for(SECOND);
+    cluster.drop_held_frames();
+    let voters = Vec::from_iter(
+        A[..3]
+            .iter()
+            .filter(|&&node| cluster.holds_value(node, &request.key)),
+    );
+    assert_eq!(voters.len(), 1);
+    cluster.hold_frames(|_| false);
+    back_up_disks(&mut cluster);
+    cluster.kill_node(*voters[0]);
+    cluster.change_levels(OWNER);
+    cluster.run_for(2 * SECOND);
+    get_sums(run_request(&mut cluster, request));
+    restore_disks(&mut cluster, &A[..3]);
+    assert_request_expires(&mut cluster, request);
+    assert!(
+        A[..3]
+            .iter()
+            .all(|&node| cluster.holds_value(node, &request.key))
+    );
+}
+
+#[test]
+fn node_that_returns_after_a_loss_and_a_later_restart_expires_no_later_id() {
+    for has_full_restart in [false, true] {
+        let mut cluster = start_system(1);
+        decide_request(&mut cluster, QUERIER);
+        cluster.run_for(3 * SECOND);
+        let returning = [QUERIER, MemberId(0)].map(|member| cluster.list_member_nodes(member)[1]);
+        returning.iter().for_each(|&node| cluster.kill_node(node));
+        restart_together(&mut cluster, &A[..2], Replaced);
+        cluster.run_for(EXPIRY_TIME);
+        let request = decide_request(&mut cluster, QUERIER);
+        for nodes in A[..3].chunks(if has_full_restart { 3 } else { 1 }) {
+            restart_together(&mut cluster, nodes, UnsyncedLost);
+            cluster.run_for(3 * SECOND);
+        }
+        returning.iter().for_each(|&node| cluster.start_node(node));
+        cluster.run_for(3 * SECOND);
+        decide_request(&mut cluster, QUERIER);
+        decide_request(&mut cluster, MemberId(1));
+        assert_answer_is_retained(&mut cluster, request);
+    }
+}
+
+#[test]
+fn nodes_that_have_missed_more_restarts_than_a_history_holds_find_no_loss() {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    let returning = [QUERIER, MemberId(0)].map(|member| cluster.list_member_nodes(member)[1]);
+    returning.iter().for_each(|&node| cluster.kill_node(node));
+    for _ in 0..40 {
+        restart_together(&mut cluster, &A[..3], UnsyncedLost);
+        cluster.run_for(SECOND);
+    }
+    let request = decide_request(&mut cluster, QUERIER);
+    returning.iter().for_each(|&node| cluster.start_node(node));
+    cluster.run_for(SECOND);
+    decide_request(&mut cluster, QUERIER);
+    assert_answer_is_retained(&mut cluster, request);
+    assert_eq!(cluster.check_history(), Ok(()));
+}
+
+/// Returns the machines of every member to their state 80 s before an answer, and the clocks with them.
+fn roll_back_members_and_clocks() -> (Cluster, Request) {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    cluster.run_for(3 * SECOND);
+    crash_members(&mut cluster, UnsyncedLost);
+    back_up_disks(&mut cluster);
+    cluster.run_for(80 * SECOND);
+    let request = decide_request(&mut cluster, QUERIER);
+    set_clocks(&mut cluster, -80_000);
+    crash_members(&mut cluster, DiskFault::Restored);
+    (cluster, request)
+}
+
+#[test]
+fn loss_after_a_reboot_of_every_member_waits_for_a_confirmation_of_the_clocks() {
+    let (mut cluster, request) = roll_back_members_and_clocks();
+    restart_together(&mut cluster, &A[..3], Replaced);
+    assert_no_second_value(&mut cluster, request, 2 * EXPIRY_TIME);
+    set_clocks(&mut cluster, 0);
+    cluster.run_for(2 * SECOND);
+    // The other members follow the reports of two.
+    for member in [0, 1].map(MemberId) {
+        cluster.confirm_time(cluster.list_member_nodes(member)[0]);
+    }
+    cluster.run_for(SECOND);
+    assert_request_expires(&mut cluster, request);
+}
+
+#[test]
+#[should_panic(expected = "the query ID has a second value")]
+fn known_issue_a_rollback_of_every_machine_and_every_clock_reopens_ids() {
+    let (mut cluster, request) = roll_back_members_and_clocks();
+    restore_disks(&mut cluster, &A[..3]);
+    assert_no_second_value(&mut cluster, request, EXPIRY_TIME);
+}
+
+#[test]
+#[should_panic(expected = "the query ID has a second value")]
+fn known_issue_empty_disks_reopen_ids_if_every_member_has_lost_its_record_too() {
+    let mut cluster = start_system(1);
+    let request = decide_request(&mut cluster, QUERIER);
+    let nodes = cluster.list_nodes();
+    restart_together(&mut cluster, &nodes, Replaced);
+    assert_no_second_value(&mut cluster, request, 10 * SECOND);
+}
+
+#[test]
+fn empty_disks_reopen_no_id_of_a_member_whose_nodes_have_restarted() {
+    let mut cluster = start_system(1);
+    let request = decide_request(&mut cluster, QUERIER);
+    restart_querier(&mut cluster, ProcessKilled);
+    restart_together(&mut cluster, &A[..3], Replaced);
+    assert_request_expires(&mut cluster, request);
+}
