@@ -15,4 +15,5 @@ Siblings then stopped repeating an unchanged state of the logs. That saves traff
 Any change of a message's length draws anew, so the test can fail again for that cause.
 
 **Packet loss.** With query protocol 6, `packet_loss_loses_few_queries` measured 0.99925 against its limit of 0.9995, with and without this margin. A draft whose messages differed by a few bytes had passed.
-Over 32 seeds of 8,561 queries, protocol 5 lost 46 queries and protocol 6 lost 109. Two seeds have 55 of those; in the one that was read, 24 queries of one coordinator within 20 ms. No cause in the change was found.
+In seeds 0 to 31, of about 8,500 queries each, protocol 5 lost 46 queries and protocol 6 lost 109. In seeds 32 to 79 they lost 155 and 151.
+The limit allows 34 in eight seeds, and a single stall loses 20 to 40. Of those ten groups of eight seeds, protocol 5 exceeds it in two and protocol 6 in four.
