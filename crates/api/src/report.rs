@@ -1,5 +1,6 @@
 //! Bodies of the `/v1/reports` routes, and the validation of a report.
 
+mod device_forms;
 mod expiry;
 mod roles;
 

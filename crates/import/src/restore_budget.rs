@@ -58,7 +58,10 @@ fn count_evaluations(uploader: &Uploader, entries: &Entries) -> usize {
     let counts = requests.into_iter().map(|(indexes, unproven_count)| {
         let reports = entries.reports[indexes].iter();
         let identifiers: HashSet<_> = reports.flat_map(|report| &report.identifiers).collect();
-        unproven_count.min(identifiers.len())
+        let added_forms = identifiers
+            .iter()
+            .filter_map(|form| form.resolve_device_form());
+        unproven_count.min(identifiers.len() + added_forms.count())
     });
     counts.sum()
 }

@@ -1,8 +1,9 @@
 //! Converts the lines of a backup to the reports and retractions that a restore sends.
 
 use nilhaven_api::{
-    FieldError, ReportRequest, Role, Rules, ServiceLevel, ValidReport, check_identifier_count,
-    limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers, validate_report_id,
+    FieldError, NormalizedIdentifier, ReportRequest, Role, Rules, ServiceLevel, ValidReport,
+    check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
+    validate_report_id,
 };
 use nilhaven_crypto::token_proof::PROOF_BYTES;
 
@@ -41,7 +42,8 @@ pub(crate) fn parse_entries(
                 entries.replaced_ids.push(entry.report.report_id);
                 Ok(())
             }
-            Ok(Entry::Report(entry)) => validate_report(&entry.report).map(|report| {
+            Ok(Entry::Report(entry)) => validate_report(&entry.report).map(|mut report| {
+                report.keep_device_forms(&entry.report.list_exported_devices());
                 entries.levels.extend(entry.list_service_levels());
                 let (proofs, checksum) = split_token_proof(&entry.token_proof);
                 entries.token_proofs.push(match uses_proofs {
@@ -50,7 +52,7 @@ pub(crate) fn parse_entries(
                         text: entry.token_proof,
                     },
                     false => TokenProof {
-                        unproven_count: report.identifiers.len(),
+                        unproven_count: report.identifiers.len() + count_added_forms(&report),
                         text: checksum.to_owned(),
                     },
                 });
@@ -79,7 +81,16 @@ fn count_unproven(saved: &ReportRequest, report: &ValidReport, proofs: &str) -> 
         let value = identifier.value();
         !suspects().any(|saved| saved.value == value)
     });
-    (changed.count() + suspects().count()).saturating_sub(proofs.len() / (2 * PROOF_BYTES))
+    (changed.count() + suspects().count() + count_added_forms(report))
+        .saturating_sub(proofs.len() / (2 * PROOF_BYTES))
+}
+
+/// Returns the number of canonical forms that the node adds to `report`.
+fn count_added_forms(report: &ValidReport) -> usize {
+    let identifiers = report.identifiers.iter();
+    identifiers
+        .filter_map(NormalizedIdentifier::resolve_device_form)
+        .count()
 }
 
 /// After a rollback, release 0.4.0 exports the added forms of a device as if they were reported.

@@ -2,9 +2,9 @@
 
 use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BATCH_REPORTS, MAX_BODY_BYTES};
 use nilhaven_api::{
-    AuditAction, FieldError, LevelBatchRequest, LevelChange, LevelRequest, ProblemCode,
-    ReportBatchResponse, ReportOutcome, ReportReceipt, ReportRequest, Rules, ValidReport,
-    normalize_identifier,
+    AuditAction, FieldError, IdentifierType, LevelBatchRequest, LevelChange, LevelRequest,
+    ProblemCode, ReportBatchResponse, ReportOutcome, ReportReceipt, ReportRequest, Rules,
+    ValidReport, normalize_identifier,
 };
 
 use super::AUDIT_TARGET;
@@ -35,13 +35,16 @@ impl<B: MemberBackend> ReportRoutes<B> {
     }
 
     /// An identifier or a confirmation time that a new report could not have passes if the saved one has it.
+    /// A device keeps its saved form.
     async fn validate_amendment(&self, request: &ReportRequest) -> Result<ValidReport, Rejection> {
-        let (report, is_current) = match request.validate() {
+        let (mut report, is_current) = match request.validate() {
             Ok(report) => (report, true),
             Err(error) => (request.validate_under(Rules::Stored).or(Err(error))?, false),
         };
         let time_check = report.check_confirmation_time(self.get_unix_ms());
-        if is_current && time_check.is_ok() {
+        let has_device = (report.identifiers.iter())
+            .any(|identifier| identifier.identifier_type() == IdentifierType::Device);
+        if is_current && time_check.is_ok() && !has_device {
             return Ok(report);
         }
         let saved = self.backend.get_report(&report.report_id, false).await;
@@ -58,11 +61,13 @@ impl<B: MemberBackend> ReportRoutes<B> {
             if !saved
                 .iter()
                 .flat_map(ValidReport::iter_all_identifiers)
-                .any(|other| *other == stored)
+                .any(|other| other.to_current_form() == stored)
             {
                 normalize_identifier(identifier, index, Rules::Current)?;
             }
         }
+        report.keep_device_forms(saved.as_ref().map_or(&[], |saved| &saved.identifiers));
+        report.add_canonical_forms();
         Ok(report)
     }
 

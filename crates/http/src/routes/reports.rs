@@ -157,8 +157,12 @@ impl<B: MemberBackend> ReportRoutes<B> {
         let mut reports = Vec::with_capacity(batch.reports.len());
         for (index, request) in batch.reports.into_iter().enumerate() {
             let add_parent = |error: FieldError| error.with_parent(&format!("reports[{index}]"));
-            let (report, error_if_new) =
+            let (mut report, error_if_new) =
                 validate_report(&request, rules, now_unix_ms).map_err(add_parent)?;
+            if batch.restore {
+                report.keep_device_forms(&request.list_exported_devices());
+                report.add_canonical_forms();
+            }
             if let Some(error) = error_if_new {
                 self.reject_if_new(&report, add_parent(error)).await?;
             }

@@ -238,7 +238,7 @@ fn upgraded_member_counts_only_with_the_levels_of_a_service_that_finds_cases_by_
 }
 
 #[test]
-fn report_with_several_forms_counts_once_until_its_retraction() {
+fn report_with_several_forms_counts_once_and_keeps_its_form_until_its_retraction() {
     let cluster = TestCluster::start_selected(|_| {}, |name| !name.starts_with("m00"));
     let prepared = cluster.processes.get_prepared();
     let key = prepared.get_combined_key().unwrap();
@@ -266,7 +266,34 @@ fn report_with_several_forms_counts_once_until_its_retraction() {
         let retry = cluster.send_until_available("m00-1", "POST", "/v1/reports", &body);
         assert_eq!(retry.json["outcome"], "duplicate", "{retry:?}");
     }
-    cluster.send_until_available("m00-2", "DELETE", "/v1/reports/udid", "");
+    // A scoring service may find the case by the reported form.
+    let get_report = |report_id| {
+        let path = format!("/v1/reports/{report_id}");
+        cluster.send_until_available("m00-1", "GET", &path, "").json
+    };
+    let saved = get_report("udid");
+    let mut amendment = build_report("udid", &[forms[2]]);
+    (amendment["revision"], amendment["category"]) = (2.into(), "card_fraud".into());
+    let restore = serde_json::json!({"reports": [build_report("restored", &[forms[0]])], "allowance": "import", "restore": true});
+    for (method, path, body, report_id, expected) in [
+        ("PUT", "/v1/reports/udid", amendment, "udid", 1),
+        ("POST", "/v1/reports/batch", restore, "restored", 2),
+    ] {
+        let response = cluster.send_until_available("m00-1", method, path, &body.to_string());
+        assert_eq!(response.status, 200, "{response:?}");
+        let report = get_report(report_id);
+        for field in ["identifiers", "tokens"] {
+            assert_eq!(report[field], saved[field], "{report}");
+        }
+        let verdict = cluster.wait_for_responders("m01-0", &forms[..1], 6);
+        assert_eq!(
+            verdict["identifiers"][0]["score_sum"], expected,
+            "{verdict}"
+        );
+    }
+    for path in ["/v1/reports/udid", "/v1/reports/restored"] {
+        cluster.send_until_available("m00-2", "DELETE", path, "");
+    }
     for form in forms {
         cluster.wait_for_flags("m01-0", form, 6, 0);
     }
