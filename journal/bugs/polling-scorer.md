@@ -32,4 +32,6 @@ Only these would close that gap:
 | Have the service announce its poll. | It can already, with `POST /v1/rescorings`, or avoid polling by using the report IDs. The node cannot make it do so. |
 
 More frequent calls only shorten the gap: one every 5 s for 18 hours is 13,000 calls for each identifier, instead of 17.
-The test is `known_issue_a_polled_report_has_the_fallback_level_until_the_next_call`.
+
+A service can now avoid the gap without a new reply format: `NOT_FOUND` keeps the level, goes to the other instances, and [starves nothing](scoring-starvation.md).
+A field "unknown" in the reply would only save the calls that split the batch. For a service that gives a fallback level, the test is `known_issue_a_polled_report_has_the_fallback_level_until_the_next_call`.

@@ -9,6 +9,6 @@
 **Fix.** In a first sweep, `INVALID_ARGUMENT` for a single identifier is a refusal by itself, since that status blames the request. Any other failure of every call still means that the service is broken, and
 the previous levels stay until it works. Later sweeps keep the old rule, so that a node with a working service takes over.
 
-**Cost.** A service that wrongly calls everything invalid replaces the previous scorer's levels by provisional ones. The status names the refusals, and the sweep is repeated.
+**Cost.** A service that wrongly calls everything invalid replaced the previous scorer's levels by provisional ones, until [a later fix](service-level-falls-back.md). The status names the refusals.
 
 **Test.** `first_sweep_ends_although_the_service_calls_every_identifier_invalid`.

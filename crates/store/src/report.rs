@@ -102,8 +102,8 @@ impl StoredReport {
                 || list_current_forms(&this.identifiers) == list_current_forms(&other.identifiers))
     }
 
-    /// Hashes what [`Self::has_same_content`] compares, without the level. The result is stored.
-    pub(crate) fn compute_checksum(&self) -> u32 {
+    /// Hashes what [`Self::has_same_content`] compares, and the level if `has_level`. The result is stored.
+    pub(crate) fn compute_checksum(&self, has_level: bool) -> u32 {
         let content = &self.content;
         let fields = (
             list_current_forms(&content.identifiers),
@@ -114,7 +114,9 @@ impl StoredReport {
             &content.currency,
             content.expires_at_ms,
         );
-        xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&fields)) as u32
+        let mut bytes = crate::codec::encode(&fields);
+        bytes.extend(has_level.then(|| content.level.unwrap_or(0)));
+        xxhash_rust::xxh3::xxh3_64(&bytes) as u32
     }
 
     /// Returns an upper estimate of the encoded size.

@@ -1,6 +1,7 @@
 //! Connects the [`Dispatcher`] to the queue's rows, the nodes' instances and the log.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -10,9 +11,10 @@ use nilhaven_scoring::CallFailure;
 use nilhaven_scoring::messages::ScoreBatchRequest;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::confirmations::Confirmations;
 use super::dispatcher::{CallContent, CallId, CallRequest, CallResult, Dispatcher};
 use super::instance::{ServiceCall, ServiceResult};
-use super::queue_row::FAILING_LANE;
+use super::queue_row::{BACKLOG_LANES, FAILING_LANES, LIVE_LANE, REPEAT_LANES};
 use super::sweep::Sweep;
 use crate::error::Unavailability;
 use crate::network::messages::Request;
@@ -24,10 +26,10 @@ use crate::staging::request_rebuild_for_scoring;
 use crate::storage::machine::AppliedState;
 use crate::storage::schema::Progress;
 use crate::storage::scoring_items::ScoringBatch;
-use crate::storage::scoring_queue::{Answer, AnswerBatch};
+use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
 use crate::writer::withdraw_cover;
 
-/// Each step takes one batch and commits one entry, which limits the service to 20,000 identifiers
+/// Each step takes at most a batch of jobs and commits one entry, which limits the service to 20,000 identifiers
 /// and the log to 20 entries per second.
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
 /// The further time between steps without work.
@@ -35,13 +37,30 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// Exceeds any node's `timeout_ms`. A call also ends when its link does.
 const LINK_TIMEOUT: Duration = Duration::from_secs(3600);
 
+/// These sources take turns, so that none delays another by more than three batches.
+const SOURCES: [Source; 4] = [
+    Source::Lanes(BACKLOG_LANES),
+    Source::Sweep,
+    Source::Lanes(BACKLOG_LANES),
+    Source::Lanes(REPEAT_LANES),
+];
+
+enum Source {
+    Lanes(RangeInclusive<u8>),
+    Sweep,
+}
+
 struct FinishedCall {
-    id: CallId,
+    /// `None` for a call of [`Confirmations`].
+    id: Option<CallId>,
+    node: u8,
     result: CallResult,
     /// One for each hash of the call.
     answers: Vec<Answer>,
     /// The hashes that had a row in the queue when they were read.
     queued_hashes: HashSet<u64>,
+    /// The hashes whose answers may start a hold.
+    changed_hashes: HashSet<u64>,
     /// The hashes that did not fit in the call.
     excess_hashes: Vec<u64>,
 }
@@ -51,8 +70,9 @@ pub(super) struct Driver<'a> {
     replica: &'a Replica,
     dispatcher: Dispatcher,
     sweep: Option<Sweep>,
-    /// Rows and the sweep alternate, so that neither delays the other by more than a batch.
-    is_sweep_next: bool,
+    confirmations: Confirmations,
+    /// The index in [`SOURCES`] of the next turn.
+    source_index: usize,
     /// The answers of finished jobs, until they are committed.
     answers: Vec<Answer>,
 }
@@ -65,7 +85,8 @@ impl<'a> Driver<'a> {
             replica,
             dispatcher: Dispatcher::new(nodes.unique(), Instant::now().into_std()),
             sweep: None,
-            is_sweep_next: false,
+            confirmations: Confirmations::new(node.group.iter().copied()),
+            source_index: 0,
             answers: Vec::new(),
         }
     }
@@ -91,19 +112,30 @@ impl<'a> Driver<'a> {
                 self.handle_finished_call(call);
             }
             let requests = self.dispatcher.poll_calls(Instant::now().into_std());
-            calls.extend(
-                requests
-                    .into_iter()
-                    .map(|request| run_call(node, replica, request)),
-            );
+            for CallRequest {
+                id,
+                node: instance_node,
+                content,
+            } in requests
+            {
+                calls.push(run_call(node, replica, Some(id), instance_node, content));
+            }
+            for (instance_node, hashes) in self.confirmations.poll_calls() {
+                let content = CallContent::Batch(hashes);
+                calls.push(run_call(node, replica, None, instance_node, content));
+            }
         }
     }
 
     fn handle_finished_call(&mut self, call: FinishedCall) {
-        self.dispatcher.return_hashes(call.id, call.excess_hashes);
-        let hashes =
-            (self.dispatcher).handle_result(call.id, call.result, Instant::now().into_std());
+        let Some(id) = call.id else {
+            return self.handle_confirmations(call);
+        };
+        self.dispatcher.return_hashes(id, call.excess_hashes);
+        let hashes = (self.dispatcher).handle_result(id, call.result, Instant::now().into_std());
         let hashes = HashSet::<u64>::from_iter(hashes);
+        let changed_hashes = Vec::from_iter(hashes.intersection(&call.changed_hashes).copied());
+        self.confirmations.add_hashes(call.node, &changed_hashes);
         for answer in call
             .answers
             .into_iter()
@@ -112,6 +144,17 @@ impl<'a> Driver<'a> {
             match answer.outcome.changes_only_row() && !call.queued_hashes.contains(&answer.hash) {
                 true => self.pass_to_sweep(&answer),
                 false => self.answers.push(answer),
+            }
+        }
+    }
+
+    fn handle_confirmations(&mut self, call: FinishedCall) {
+        self.confirmations
+            .finish_call(call.node, call.excess_hashes);
+        for answer in call.answers {
+            if let AnswerOutcome::Scored(levels) = answer.outcome {
+                let outcome = AnswerOutcome::Confirmed(levels);
+                self.answers.push(Answer { outcome, ..answer });
             }
         }
     }
@@ -137,18 +180,29 @@ impl<'a> Driver<'a> {
             self.sweep =
                 running.map(|(request_index, next_hash)| Sweep::new(request_index, next_hash));
         }
-        if current.progress.has_too_many_pending_levels()
-            || request_rebuild_for_scoring(self.node, self.replica).await?
-        {
+        if current.progress.has_too_many_pending_levels() {
             return Ok(());
         }
-        self.add_due_jobs(&current, true).await?;
-        self.is_sweep_next = !self.is_sweep_next;
-        for is_sweep in [self.is_sweep_next, !self.is_sweep_next] {
-            match is_sweep {
-                true => self.add_sweep_jobs(&current).await?,
-                false => self.add_due_jobs(&current, false).await?,
+        // Like live writes, their levels have the rest of the delta during a rebuild.
+        let limit = self.dispatcher.get_capacity(true);
+        let live_count = (self.add_due_jobs(&current, LIVE_LANE..=LIVE_LANE, limit)).await?;
+        if request_rebuild_for_scoring(self.node, self.replica).await? {
+            return Ok(());
+        }
+        let limit = self.dispatcher.get_failing_capacity();
+        (self.add_due_jobs(&current, FAILING_LANES, limit)).await?;
+        for _ in 0..SOURCES.len() {
+            let limit = (self.dispatcher.get_capacity(false)).saturating_sub(live_count);
+            if limit == 0 {
+                break;
             }
+            match &SOURCES[self.source_index] {
+                Source::Sweep => self.add_sweep_jobs(&current, limit).await?,
+                Source::Lanes(lanes) => {
+                    self.add_due_jobs(&current, lanes.clone(), limit).await?;
+                }
+            }
+            self.source_index = (self.source_index + 1) % SOURCES.len();
         }
         Ok(())
     }
@@ -178,7 +232,9 @@ impl<'a> Driver<'a> {
             .commit_operation(node, Operation::RecordAnswers(batch))
             .await?;
         for answer in std::mem::take(&mut self.answers) {
-            self.pass_to_sweep(&answer);
+            if !matches!(answer.outcome, AnswerOutcome::Confirmed(_)) {
+                self.pass_to_sweep(&answer);
+            }
         }
         if let Some((sweep, (_, swept_hash))) = self.sweep.as_mut().zip(sweep_position) {
             sweep.handle_committed_position(swept_hash);
@@ -186,38 +242,43 @@ impl<'a> Driver<'a> {
         Ok(())
     }
 
+    /// Returns the number of jobs.
     async fn add_due_jobs(
         &mut self,
         current: &AppliedState,
-        is_failing: bool,
-    ) -> Result<(), Unavailability> {
-        let (state, limit) = (
-            current.state.clone(),
-            self.dispatcher.get_capacity(is_failing),
-        );
+        lanes: RangeInclusive<u8>,
+        limit: usize,
+    ) -> Result<usize, Unavailability> {
+        let state = current.state.clone();
         let Some(now_ms) = self.node.get_unix_time_ms().filter(|_| limit > 0) else {
-            return Ok(());
+            return Ok(0);
         };
-        let mut lanes = state.list_due_lanes(now_ms);
-        lanes.retain(|&lane| (lane == FAILING_LANE) == is_failing);
-        if !lanes.is_empty() {
-            let excluded_hashes = self.dispatcher.iter_hashes().collect();
-            let read = move || state.read_due_jobs(&lanes, now_ms, &excluded_hashes, limit);
-            self.dispatcher
-                .add_jobs(self.replica.storage.disk.run(read).await?);
+        let mut due_lanes = state.list_due_lanes(now_ms);
+        due_lanes.retain(|lane| lanes.contains(lane));
+        if due_lanes.is_empty() {
+            return Ok(0);
         }
-        Ok(())
+        let excluded_hashes = self.dispatcher.iter_hashes().collect();
+        let read = move || state.read_due_jobs(&due_lanes, now_ms, &excluded_hashes, limit);
+        let jobs = self.replica.storage.disk.run(read).await?;
+        let job_count = jobs.len();
+        self.dispatcher.add_jobs(jobs);
+        Ok(job_count)
     }
 
-    async fn add_sweep_jobs(&mut self, current: &AppliedState) -> Result<(), Unavailability> {
-        let (state, limit) = (current.state.clone(), self.dispatcher.get_capacity(false));
-        if let Some(sweep) = self.sweep.as_mut().filter(|_| limit > 0)
+    async fn add_sweep_jobs(
+        &mut self,
+        current: &AppliedState,
+        limit: usize,
+    ) -> Result<(), Unavailability> {
+        let state = current.state.clone();
+        if let Some(sweep) = &mut self.sweep
             && let Some(next_hash) = sweep.get_next_hash()
         {
             let read = move || state.read_sweep_jobs(next_hash, limit);
             let (mut jobs, last_hash) = self.replica.storage.disk.run(read).await?;
             // An operator requests a sweep after a repair, so that ends the delays of failing identifiers.
-            jobs.retain(|job| !job.is_failing || current.progress.is_rescoring_requested());
+            jobs.retain(|job| !job.is_failing() || current.progress.is_rescoring_requested());
             sweep.add_range(&jobs, last_hash);
             self.dispatcher.add_jobs(jobs);
         }
@@ -242,25 +303,29 @@ async fn wait_for_step(replica: &Replica, next_step_at: Instant, is_idle: bool) 
     }
 }
 
-async fn run_call(node: &Node, replica: &Replica, request: CallRequest) -> FinishedCall {
+async fn run_call(
+    node: &Node,
+    replica: &Replica,
+    id: Option<CallId>,
+    instance_node: u8,
+    content: CallContent,
+) -> FinishedCall {
     let AppliedState { state, progress } = replica.storage.machine.get_current();
     let (read_index, uses_service) = (progress.get_position().index, progress.uses_service());
     // These sweeps must end even if the service calls every identifier invalid.
-    let accepts_invalid_control = matches!(request.content, CallContent::Control(_))
+    let accepts_invalid_control = matches!(content, CallContent::Control(_))
         && (progress.is_in_first_sweep() || node.history.get_result() == Err(HistoryError::Behind));
     let read = move || {
-        let hashes = match request.content {
+        let hashes = match content {
             CallContent::Batch(hashes) => hashes,
-            CallContent::Control(hash) => {
-                Vec::from_iter(state.find_control_hash(hash.unwrap_or_else(rand::random))?)
-            }
+            CallContent::Control(candidate) => Vec::from_iter(state.find_control_hash(candidate)?),
         };
         // Under a built-in scorer, the answers only delete the remaining rows.
         state.read_scoring_batch(&hashes, uses_service)
     };
     let (batch, levels) = match replica.storage.disk.run(read).await {
         Ok(mut batch) => {
-            let levels = score_items(node, request.node, &mut batch).await;
+            let levels = score_items(node, instance_node, &mut batch).await;
             (batch, levels)
         }
         Err(_) => (ScoringBatch::default(), Err(CallFailure::Outage)),
@@ -276,11 +341,13 @@ async fn run_call(node: &Node, replica: &Replica, request: CallRequest) -> Finis
     let create_answer = |(hash, outcome)| Answer {
         hash,
         read_index,
-        node: request.node,
+        node: instance_node,
         outcome,
     };
     FinishedCall {
-        id: request.id,
+        id,
+        node: instance_node,
+        changed_hashes: batch.list_changed_hashes(&levels),
         result,
         answers: batch
             .list_outcomes(&levels)

@@ -5,6 +5,7 @@
 //! first, and counts in lookups once the write gate has passed it.
 
 mod activation;
+mod confirmations;
 pub(crate) mod dispatcher;
 mod driver;
 pub(crate) mod instance;

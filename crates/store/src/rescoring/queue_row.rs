@@ -2,18 +2,30 @@
 //!
 //! This module has no I/O. Every replica applies the same transitions, with the time of the log entry.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
+
+use super::dispatcher::Job;
 
 /// Attempt 0 follows a change of the reports, and attempt `n` is due 2<sup>n - 1</sup> s after that.
 /// A service that polls for its cases does not know a report at the first attempts.
 const LAST_ATTEMPT: u8 = 17;
-/// The rows are indexed by lane and due time. Each attempt has a lane, and failing rows have the last.
-pub(crate) const FAILING_LANE: u8 = LAST_ATTEMPT + 1;
-pub(crate) const LANE_COUNT: usize = FAILING_LANE as usize + 1;
+/// The rows are indexed by lane and due time. Attempt 0 has one lane for each [`Priority`].
+pub(crate) const LIVE_LANE: u8 = 0;
+/// Each later attempt has the lane of its number.
+pub(crate) const REPEAT_LANES: RangeInclusive<u8> = 1..=LAST_ATTEMPT;
+const FAILING_LANE: u8 = LAST_ATTEMPT + 1;
+/// The first has the failing rows with [`Priority::Live`].
+pub(crate) const FAILING_LANES: RangeInclusive<u8> = FAILING_LANE..=FAILING_LANE + 1;
+pub(crate) const BACKLOG_LANES: RangeInclusive<u8> = FAILING_LANE + 2..=FAILING_LANE + 3;
+pub(crate) const LANE_COUNT: usize = *BACKLOG_LANES.end() as usize + 1;
 /// The first and the longest delay after an identifier has failed.
 const RETRY_DELAYS_MS: (i64, i64) = (1_000, 60_000);
 /// The same after a timeout or a lost connection, which may have cost the service a thread or a restart.
 const COSTLY_RETRY_DELAYS_MS: (i64, i64) = (30_000, 600_000);
+/// A live change keeps its priority through this many failures, which take at least ten minutes.
+const MAX_LIVE_FAILURES: u8 = 15;
 /// The time that every instance gets to learn a case that one of them knows.
 const HOLD_DURATION_MS: i64 = 600_000;
 
@@ -24,6 +36,23 @@ pub(crate) struct QueueRow {
     pub change_index: u64,
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
     schedule: Schedule,
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    priority: Priority,
+    /// The further nodes whose instances have given the level of the hold, and so know its case.
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    confirming_nodes: Vec<u8>,
+}
+
+/// The order in which changed identifiers get their first call, by the cause of the change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Priority {
+    /// A write in a small log entry.
+    #[default]
+    Live,
+    /// A write in a large log entry.
+    Batch,
+    /// An import, an expiry, a changed maximum age or a retokenization.
+    Background,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,6 +91,8 @@ pub(crate) struct Proposal {
     pub log_index: u64,
     /// Log index of the last rescoring that was requested before the call, or 0.
     pub rescoring_index: u64,
+    /// False in a log entry of release 0.6.0.
+    pub holds_first_answer: bool,
 }
 
 /// Returns the time between `attempt` and the one before it.
@@ -73,7 +104,9 @@ fn compute_delay_ms(attempt: u8) -> i64 {
 pub(crate) fn is_due(lane: u8, due_ms: u64, now_ms: i64) -> bool {
     let remaining_ms = i128::from(due_ms) - i128::from(now_ms);
     let max_remaining_ms = compute_delay_ms(lane % FAILING_LANE) + 2 * HOLD_DURATION_MS;
-    lane == 0 || !(1..=max_remaining_ms.into()).contains(&remaining_ms)
+    lane == LIVE_LANE
+        || BACKLOG_LANES.contains(&lane)
+        || !(1..=max_remaining_ms.into()).contains(&remaining_ms)
 }
 
 impl QueueRow {
@@ -96,10 +129,24 @@ impl QueueRow {
         self.schedule.failure_count > 0
     }
 
+    pub(crate) fn to_job(&self, hash: u64) -> Job {
+        Job {
+            hash,
+            // Its instance may change the level in any way.
+            preferred_node: self.schedule.hold.as_ref().map(|hold| hold.node),
+            failure_count: self.schedule.failure_count,
+            is_live: self.get_lane() == LIVE_LANE,
+        }
+    }
+
     pub(crate) fn get_lane(&self) -> u8 {
-        match self.is_failing() {
-            true => FAILING_LANE,
-            false => self.schedule.attempt.min(LAST_ATTEMPT),
+        match (self.schedule.attempt, self.priority) {
+            (_, Priority::Live) if self.is_failing() => *FAILING_LANES.start(),
+            _ if self.is_failing() => *FAILING_LANES.end(),
+            (0, Priority::Live) => LIVE_LANE,
+            (0, Priority::Batch) => *BACKLOG_LANES.start(),
+            (0, Priority::Background) => *BACKLOG_LANES.end(),
+            (attempt, _) => attempt.min(LAST_ATTEMPT),
         }
     }
 
@@ -107,14 +154,19 @@ impl QueueRow {
         self.schedule.due_ms
     }
 
-    /// Returns the node whose instance may change the level in any way.
-    pub(crate) fn get_preferred_node(&self) -> Option<u8> {
-        self.schedule.hold.as_ref().map(|hold| hold.node)
-    }
-
     /// Handles a report that starts or stops counting.
-    pub(crate) fn handle_change(&mut self, log_index: u64, is_added: bool, now_ms: i64) {
+    pub(crate) fn handle_change(
+        &mut self,
+        log_index: u64,
+        is_added: bool,
+        priority: Priority,
+        now_ms: i64,
+    ) {
         self.change_index = log_index;
+        self.priority = match self.is_unscored() && !self.is_failing() {
+            true => self.priority.min(priority),
+            false => priority,
+        };
         let schedule = &mut self.schedule;
         (schedule.attempt, schedule.failure_count) = (0, 0);
         schedule.set_due_time(now_ms);
@@ -131,8 +183,9 @@ impl QueueRow {
         schedule.end_hold_if_due(now_ms);
         (schedule.hold).take_if(|hold| hold.log_index < proposal.rescoring_index);
         // The index stores level 1 like no level once another report has been added.
-        let Some(previous_level) = proposal.previous_level.or(schedule.has_answer.then_some(1))
-        else {
+        // A new report's first answer may also come from a case that other instances lack.
+        let is_held = schedule.has_answer || (proposal.holds_first_answer && schedule.attempt == 0);
+        let Some(previous_level) = proposal.previous_level.or(is_held.then_some(1)) else {
             return true;
         };
         let (mut replaced_mask, mut has_added_report) =
@@ -140,14 +193,19 @@ impl QueueRow {
         if let Some(hold) = &mut schedule.hold {
             let may_be_outdated = hold.replaced_mask & 1 << level != 0
                 || (hold.has_added_report && level < previous_level);
-            if hold.node != node && may_be_outdated && !hold.is_suspended {
+            let knows_case = hold.node == node || self.confirming_nodes.contains(&node);
+            if !knows_case && may_be_outdated && !hold.is_suspended {
                 return false;
+            }
+            if !self.confirming_nodes.contains(&hold.node) && hold.node != node {
+                self.confirming_nodes.push(hold.node);
             }
             (hold.node, hold.is_suspended) = (node, false);
             replaced_mask |= hold.replaced_mask;
             has_added_report |= hold.has_added_report;
         }
         if level != previous_level {
+            self.confirming_nodes.clear();
             schedule.hold = Some(Hold {
                 node,
                 replaced_mask: replaced_mask & !(1 << level),
@@ -158,6 +216,13 @@ impl QueueRow {
             });
         }
         true
+    }
+
+    /// Exempts `node`, whose instance has given the current level too, from the hold.
+    pub(crate) fn handle_confirmation(&mut self, node: u8) {
+        if self.schedule.hold.is_some() && !self.confirming_nodes.contains(&node) {
+            self.confirming_nodes.push(node);
+        }
     }
 
     /// Schedules the next attempt. The answer in a sweep uses none up unless it is due.
@@ -192,6 +257,9 @@ impl QueueRow {
         let delay_ms = max_ms.min(first_ms << schedule.failure_count.min(16));
         schedule.failure_count = schedule.failure_count.saturating_add(1);
         schedule.set_due_time(now_ms.saturating_add(delay_ms));
+        if schedule.attempt > LAST_ATTEMPT || schedule.failure_count > MAX_LIVE_FAILURES {
+            self.priority = Priority::Background;
+        }
     }
 }
 
@@ -226,7 +294,7 @@ mod tests {
     impl Identifier {
         fn new() -> Self {
             let mut row = QueueRow::create_finished();
-            row.handle_change(1, true, START_MS);
+            row.handle_change(1, true, Priority::Live, START_MS);
             Self {
                 row,
                 level: None,
@@ -240,6 +308,7 @@ mod tests {
         fn create_polled() -> Self {
             let mut identifier = Self::new();
             identifier.propose_level(0, 2);
+            identifier.now_ms += HOLD_DURATION_MS;
             identifier.propose_level(0, 4);
             identifier
         }
@@ -253,6 +322,7 @@ mod tests {
                 previous_level: self.level,
                 log_index: self.log_index,
                 rescoring_index: self.rescoring_index,
+                holds_first_answer: true,
             };
             if self.row.accept_level(proposal, self.now_ms) {
                 self.level = Some(level);
@@ -275,11 +345,14 @@ mod tests {
 
     #[test]
     fn attempts_are_due_at_doubling_delays_and_those_that_have_passed_are_skipped() {
-        let expected = Vec::from_iter([0].into_iter().chain((0..17).map(|power| 1 << power)));
-        assert_eq!(Identifier::new().run_attempts(0, 2), expected);
+        let mut expected = Vec::from_iter([0].into_iter().chain((0..17).map(|power| 1 << power)));
+        assert_eq!(Identifier::new().run_attempts(0, 1), expected);
+        // A higher level has a hold, at whose end an attempt is early.
+        expected = vec![0, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 600];
+        assert_eq!(Identifier::new().run_attempts(0, 2)[..12], expected);
         let mut late = Identifier::new();
         late.now_ms += 200_000;
-        assert_eq!(late.run_attempts(0, 2)[..3], [200, 328, 584]);
+        assert_eq!(late.run_attempts(0, 1)[..3], [200, 328, 584]);
     }
 
     #[test]
@@ -293,8 +366,12 @@ mod tests {
     #[test]
     fn row_that_a_clock_far_ahead_has_scheduled_is_due() {
         let tomorrow_ms = START_MS as u64 + 86_400_000;
-        assert!((0..=FAILING_LANE).all(|lane| is_due(lane, tomorrow_ms, START_MS)));
-        assert!(!(1..=FAILING_LANE).any(|lane| is_due(lane, START_MS as u64 + 1_000, START_MS)));
+        assert!((0..LANE_COUNT as u8).all(|lane| is_due(lane, tomorrow_ms, START_MS)));
+        assert!(!(1..=*FAILING_LANES.end()).any(|lane| is_due(
+            lane,
+            START_MS as u64 + 1_000,
+            START_MS
+        )));
     }
 
     #[test]
@@ -305,8 +382,51 @@ mod tests {
 
         let mut identifier = Identifier::create_polled();
         identifier.propose_level(1, 4);
-        assert_eq!(identifier.row.get_preferred_node(), Some(1));
+        assert_eq!(identifier.row.to_job(0).preferred_node, Some(1));
         assert_eq!(identifier.propose_level(1, 2), 2);
+    }
+
+    #[test]
+    fn first_answer_is_held_against_lower_levels_only() {
+        let mut identifier = Identifier::new();
+        identifier.propose_level(0, 3);
+        assert_eq!(
+            [1, 2, 4].map(|level| identifier.propose_level(1, level)),
+            [3, 3, 4]
+        );
+    }
+
+    #[test]
+    fn confirmation_exempts_its_instance_until_the_level_changes() {
+        let mut identifier = Identifier::create_polled();
+        (1..=2).for_each(|node| identifier.row.handle_confirmation(node));
+        assert_eq!(identifier.propose_level(3, 2), 4);
+        assert_eq!(identifier.propose_level(1, 2), 2);
+        assert_eq!(identifier.propose_level(2, 4), 2);
+    }
+
+    #[test]
+    fn change_has_the_lane_of_its_highest_priority_also_while_it_fails() {
+        let mut row = QueueRow::create_finished();
+        for (priority, expected) in [
+            (
+                Priority::Background,
+                [*BACKLOG_LANES.end(), *FAILING_LANES.end()],
+            ),
+            (
+                Priority::Batch,
+                [*BACKLOG_LANES.start(), *FAILING_LANES.end()],
+            ),
+            (Priority::Live, [LIVE_LANE, *FAILING_LANES.start()]),
+            (Priority::Background, [LIVE_LANE, *FAILING_LANES.start()]),
+        ] {
+            row.handle_change(1, true, priority, START_MS);
+            let mut failing = row.clone();
+            failing.handle_failure(false, START_MS);
+            assert_eq!([row.get_lane(), failing.get_lane()], expected);
+        }
+        (0..=MAX_LIVE_FAILURES).for_each(|_| row.handle_failure(false, START_MS));
+        assert_eq!(row.get_lane(), *FAILING_LANES.end());
     }
 
     #[test]
@@ -314,7 +434,9 @@ mod tests {
         assert_eq!(Identifier::create_polled().propose_level(1, 3), 3);
         for (is_added, expected) in [(true, 4), (false, 2)] {
             let mut identifier = Identifier::create_polled();
-            identifier.row.handle_change(9, is_added, START_MS);
+            identifier
+                .row
+                .handle_change(9, is_added, Priority::Live, START_MS);
             identifier.propose_level(1, 3);
             assert_eq!(identifier.propose_level(1, 2), expected);
         }
@@ -323,7 +445,9 @@ mod tests {
     #[test]
     fn hold_resumes_once_its_instance_has_scored_the_remaining_reports() {
         let mut identifier = Identifier::create_polled();
-        identifier.row.handle_change(9, false, START_MS);
+        identifier
+            .row
+            .handle_change(9, false, Priority::Live, START_MS);
         identifier.propose_level(0, 4);
         assert_eq!(identifier.propose_level(1, 2), 4);
     }
@@ -359,7 +483,7 @@ mod tests {
                 row.get_due_ms() / 1000
             });
             assert_eq!(delays_s, expected);
-            row.handle_change(9, true, 0);
+            row.handle_change(9, true, Priority::Live, 0);
             assert_eq!(row.get_lane(), 0);
         }
     }

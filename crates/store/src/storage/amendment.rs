@@ -48,18 +48,37 @@ impl Transaction<'_> {
         }
     }
 
-    /// Returns whether a save of `report` repeats a revision that `saved` has replaced. A revision
-    /// after the first comes from a backup, and so is not compared.
-    pub(super) fn is_replaced_revision(
-        &self,
+    /// Returns the outcome of a save of `report`, whose revision is not above that of `saved`.
+    pub(super) fn compare_save(
+        &mut self,
         report: &StoredReport,
         saved: &StoredReport,
-    ) -> io::Result<bool> {
-        if report.content.revision >= saved.content.revision {
-            return Ok(false);
+    ) -> io::Result<SaveOutcome> {
+        let has_same_content = saved.has_same_content(report);
+        let is_duplicate = match report.content.revision {
+            revision if revision == saved.content.revision => has_same_content,
+            FIRST_REVISION => match self.read_checksum(&report.content.report_id)? {
+                Some(checksum) => {
+                    // Release 0.6.0 left the level out.
+                    [true, false]
+                        .map(|has_level| report.compute_checksum(has_level))
+                        .contains(&checksum)
+                        || (has_same_content && report.content.level == saved.content.level)
+                }
+                // The original level is unknown.
+                None => has_same_content,
+            },
+            // It comes from a backup.
+            _ => true,
+        };
+        if is_duplicate && !has_same_content {
+            // This has put the replaced content in the log again.
+            self.record_erasure();
         }
-        Ok(report.content.revision > FIRST_REVISION
-            || self.read_checksum(&report.content.report_id)? == Some(report.compute_checksum()))
+        Ok(match is_duplicate {
+            true => SaveOutcome::Duplicate,
+            false => SaveOutcome::Conflict,
+        })
     }
 
     /// Returns whether the report has gained `checksum`, because it is amended and had none.
@@ -128,15 +147,17 @@ impl Transaction<'_> {
         // Hiding the new identifiers would leave neither revision counting in full.
         self.is_staging = false;
         let report_id = &saved.content.report_id;
-        if !saved.has_same_content(amended) {
+        let is_original = saved.content.revision == FIRST_REVISION;
+        let is_content_replaced = !saved.has_same_content(amended);
+        if is_content_replaced {
             self.record_erasure();
             self.erase_unused_former_tokens(amended)?;
-            if self.read_checksum(report_id)?.is_none() {
-                self.pending_rows.insert(
-                    create_checksum_key(report_id),
-                    Some(encode(&saved.compute_checksum())),
-                );
-            }
+        }
+        if (is_original || is_content_replaced) && self.read_checksum(report_id)?.is_none() {
+            self.pending_rows.insert(
+                create_checksum_key(report_id),
+                Some(encode(&saved.compute_checksum(is_original))),
+            );
         }
         let expiry_key = self
             .progress

@@ -246,9 +246,9 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// A token that gets an index entry again starts with the service's last level.
+    /// A token without a service level starts with the one from before its suspension.
     fn load_service_level(&mut self, token: Token) -> io::Result<()> {
-        if self.progress.uses_service() && self.read_service_level(token)?.is_none() {
+        if self.progress.uses_service() && self.load_tally(token)?.service_level == 0 {
             self.load_tally(token)?.service_level = self.read_disputed_token(token)?.service_level;
         }
         Ok(())

@@ -16,7 +16,6 @@ use super::state::{RECORDS, State};
 use super::transaction::Transaction;
 use crate::clock::get_boot_time_ms;
 use crate::codec::{decode, encode};
-use crate::recovery::rules::get_generation;
 
 /// The service is not called while this many levels are pending, which bounds the work of an activation.
 const MAX_PENDING_LEVELS: u64 = 50_000;
@@ -129,20 +128,18 @@ impl Transaction<'_> {
 type PendingLevels = Vec<(Token, u8)>;
 
 impl State {
-    /// Returns whether the cover may have shown a pending level for longer than a write takes to show
-    /// everywhere, so that a lookup would bring the previous level back.
+    /// Returns whether the cover may have shown a pending level during an outage, or for longer than a write
+    /// takes to show everywhere, so that a lookup would bring the previous level back.
     pub(crate) fn is_activation_overdue(&self) -> bool {
         let deadline_ms = self.activation_deadline_ms.load(Ordering::Acquire);
         deadline_ms != u64::MAX && get_boot_time_ms() >= deadline_ms
     }
 
     pub(super) fn update_activation_deadline(&self, progress: &Progress, restarts_delay: bool) {
-        let generations =
-            [progress.queue.pending_term, progress.get_position().term].map(get_generation);
         let deadline_ms = match progress.queue.pending_count {
             0 => u64::MAX,
-            // A new generation follows an outage of the group.
-            _ if generations[0] != generations[1] => 0,
+            // A new term follows an outage of the group or of its leader, during which the cover was used.
+            _ if progress.queue.pending_term != progress.get_position().term => 0,
             _ if restarts_delay => get_boot_time_ms() + MAX_ACTIVATION_DELAY_MS,
             _ => return,
         };

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::io;
 
 use nilhaven_crypto::Token;
-use nilhaven_scoring::ReportedForm;
 use nilhaven_scoring::messages::{Item, MAX_REPORT_IDS};
+use nilhaven_scoring::{ReportedForm, ScorerSettings};
 
 use super::engine::convert_error;
 use super::packed_id::parse_report_id;
@@ -14,8 +14,9 @@ use super::scoring_queue::{AnswerOutcome, parse_key_field};
 use super::search::create_search_key;
 use super::state::{RECORDS, State};
 use crate::report::{ReportState, StoredReport};
-use crate::rescoring::dispatcher::Job;
+use crate::rescoring::dispatcher::{ControlCandidate, Job};
 use crate::rescoring::instance::ServiceResult;
+use crate::rescoring::queue_row::{BACKLOG_LANES, LIVE_LANE, REPEAT_LANES};
 
 /// Hashes that are read in search of a live one, in a store whose reports have mostly expired.
 const MAX_CONTROL_CANDIDATES: usize = 100_000;
@@ -56,6 +57,21 @@ impl ScoringBatch {
         )
     }
 
+    /// Returns the hashes whose levels in `result` may start a hold.
+    pub(crate) fn list_changed_hashes(&self, result: &ServiceResult) -> HashSet<u64> {
+        let (mut levels, mut hashes) = (result.iter().flatten(), HashSet::new());
+        for identifier in &self.identifiers {
+            let first_level = self.queued_hashes.contains(&identifier.hash).then_some(1);
+            for (&(_, stored_level), &level) in identifier.tokens.iter().zip(&mut levels) {
+                let previous_level = ScorerSettings::get_last_answer(stored_level).or(first_level);
+                if previous_level.is_some_and(|previous_level| previous_level != level) {
+                    hashes.insert(identifier.hash);
+                }
+            }
+        }
+        hashes
+    }
+
     /// Returns each hash with its part of `result`, which has one level for each item.
     pub(crate) fn list_outcomes(&self, result: &ServiceResult) -> Vec<(u64, AnswerOutcome)> {
         let mut levels = result.iter().flatten().copied();
@@ -64,6 +80,7 @@ impl ScoringBatch {
             (Some(report_id), Err(failure)) => AnswerOutcome::Failed {
                 is_costly: failure.is_costly(),
                 report_id: report_id.clone(),
+                tokens: identifier.tokens.iter().map(|&(token, _)| token).collect(),
             },
             (Some(_), Ok(_)) => {
                 let is_queued = self.queued_hashes.contains(&identifier.hash);
@@ -112,13 +129,21 @@ impl State {
         Ok((jobs, u64::MAX))
     }
 
-    /// Returns the next hash from `start_hash` on, cyclically, that has an item and is not known to fail.
-    pub(crate) fn find_control_hash(&self, mut start_hash: u64) -> io::Result<Option<u64>> {
-        let mut wrap_count = 0;
+    /// Returns the next hash from `candidate` on, cyclically, that has an item and is not known to fail.
+    pub(crate) fn find_control_hash(&self, candidate: ControlCandidate) -> io::Result<Option<u64>> {
+        let hash = match candidate {
+            ControlCandidate::Hash(hash) => Some(hash),
+            ControlCandidate::LastChanged => {
+                self.find_last_queued_hash([LIVE_LANE].into_iter().chain(BACKLOG_LANES))?
+            }
+            ControlCandidate::LastScored => self.find_last_queued_hash(REPEAT_LANES)?,
+            ControlCandidate::Random => None,
+        };
+        let (mut start_hash, mut wrap_count) = (hash.unwrap_or_else(rand::random), 0);
         for _ in 0..MAX_CONTROL_CANDIDATES / CONTROL_CHUNK_SIZE {
             let (jobs, last_hash) = self.read_sweep_jobs(start_hash, CONTROL_CHUNK_SIZE)?;
             for job in jobs {
-                if !job.is_failing && !self.read_items(job.hash)?.is_empty() {
+                if !job.is_failing() && !self.read_items(job.hash)?.is_empty() {
                     return Ok(Some(job.hash));
                 }
             }
@@ -211,7 +236,7 @@ impl State {
                         .or_insert_with(|| content.identifiers[reported_index].value().to_owned());
                 }
             }
-            report_count += usize::from(is_counted || suspended_tokens.is_empty());
+            report_count += usize::from(is_counted);
         }
         let items = identifiers.into_iter().filter_map(
             |(token, (identifier, mut report_ids, reported_values))| {

@@ -16,9 +16,28 @@ use super::schema::{DUE_TIME_PREFIX, QUEUE_PREFIX};
 use super::state::{RECORDS, State};
 use super::transaction::Transaction;
 use crate::codec::{create_corruption_error, decode, encode};
+use crate::raft_types::Operation;
 use crate::report::StoredReport;
 use crate::rescoring::dispatcher::Job;
-use crate::rescoring::queue_row::{LANE_COUNT, Proposal, QueueRow, is_due};
+use crate::rescoring::queue_row::{LANE_COUNT, Priority, Proposal, QueueRow, is_due};
+
+/// A log entry with more operations has [`Priority::Batch`].
+const MAX_LIVE_OPERATIONS: usize = 100;
+
+/// Returns the priority of the changes that a log entry with `operations` makes.
+pub(super) fn select_priority(operations: &[Operation]) -> Priority {
+    let is_background = |operation: &Operation| {
+        matches!(
+            operation,
+            Operation::Stage(_) | Operation::Retokenize(_) | Operation::ApplyReportAge(_)
+        )
+    };
+    match operations.len() {
+        _ if operations.iter().any(is_background) => Priority::Background,
+        ..=MAX_LIVE_OPERATIONS => Priority::Live,
+        _ => Priority::Batch,
+    }
+}
 
 /// The result of one identifier's call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,20 +52,30 @@ pub(crate) struct Answer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AnswerOutcome {
-    /// The level of each token. Without a row in the queue, only of those whose level differs.
-    Scored(Vec<(Token, u8)>),
+    /// `Scored` in a log entry of release 0.6.0, with the effect that it had there.
+    ScoredV4(Vec<(Token, u8)>),
     /// The identifier has no report to score.
     Empty,
+    /// `Failed` in a log entry of release 0.6.0.
+    FailedV4 { is_costly: bool, report_id: String },
+    /// The level of each token. Without a row in the queue, only of those whose level differs.
+    Scored(Vec<(Token, u8)>),
     /// The call has failed for this identifier alone, which `report_id` names.
-    Failed { is_costly: bool, report_id: String },
+    Failed {
+        is_costly: bool,
+        report_id: String,
+        tokens: Vec<Token>,
+    },
+    /// Like `Scored`, from a further instance. It changes no level.
+    Confirmed(Vec<(Token, u8)>),
 }
 
 impl AnswerOutcome {
     pub(crate) fn changes_only_row(&self) -> bool {
         match self {
-            Self::Scored(levels) => levels.is_empty(),
-            Self::Empty => true,
-            Self::Failed { .. } => false,
+            Self::Scored(levels) | Self::ScoredV4(levels) => levels.is_empty(),
+            Self::Empty | Self::Confirmed(_) => true,
+            Self::Failed { .. } | Self::FailedV4 { .. } => false,
         }
     }
 }
@@ -110,15 +139,30 @@ impl Transaction<'_> {
             let hash = self.state.hash_identifier(identifier);
             let stored = self.read_queue_row(hash)?;
             let mut row = stored.clone();
-            row.handle_change(log_index, is_added, now_ms);
+            row.handle_change(log_index, is_added, self.scoring_priority, now_ms);
             self.replace_queue_row(hash, &stored, &row);
         }
         Ok(())
     }
 
     pub(super) fn record_answers(&mut self, batch: &AnswerBatch) -> io::Result<()> {
+        let is_confirmation =
+            |answer: &&Answer| matches!(answer.outcome, AnswerOutcome::Confirmed(_));
+        // A confirmation may be about a level of the same entry.
+        let (confirmations, answers) = batch.answers.iter().partition(is_confirmation);
+        let changed_levels = self.apply_answers(answers)?;
+        self.add_pending_levels(changed_levels)?;
+        self.apply_answers(confirmations)?;
+        if let Some((request_index, swept_hash)) = batch.sweep_position {
+            self.advance_sweep(request_index, swept_hash);
+        }
+        Ok(())
+    }
+
+    /// Returns the accepted levels that differ from the stored ones.
+    fn apply_answers(&mut self, answers: Vec<&Answer>) -> io::Result<Vec<(Token, u8)>> {
         let mut changed_levels = Vec::new();
-        for answer in &batch.answers {
+        for answer in answers {
             let stored = self.read_queue_row(answer.hash)?;
             if answer.read_index
                 >= stored
@@ -129,11 +173,7 @@ impl Transaction<'_> {
                 self.replace_queue_row(answer.hash, &stored, &row);
             }
         }
-        self.add_pending_levels(changed_levels)?;
-        if let Some((request_index, swept_hash)) = batch.sweep_position {
-            self.advance_sweep(request_index, swept_hash);
-        }
-        Ok(())
+        Ok(changed_levels)
     }
 
     /// Returns the next state of `row`, and adds the accepted levels to `changed_levels`.
@@ -149,11 +189,31 @@ impl Transaction<'_> {
             AnswerOutcome::Failed {
                 is_costly,
                 report_id,
+                ..
+            }
+            | AnswerOutcome::FailedV4 {
+                is_costly,
+                report_id,
             } => {
                 row.handle_failure(*is_costly, now_ms);
                 self.progress.queue.failed_report_id.clone_from(report_id);
+                if let AnswerOutcome::Failed { tokens, .. } = &answer.outcome {
+                    (tokens.iter())
+                        .try_for_each(|&token| self.copy_previous_scorer_level(token))?;
+                }
             }
-            AnswerOutcome::Scored(levels) => {
+            AnswerOutcome::Confirmed(levels) => {
+                let mut is_confirmed = !levels.is_empty();
+                for &(token, level) in levels {
+                    let stored_level = self.read_service_level(token)?;
+                    is_confirmed &=
+                        stored_level.and_then(ScorerSettings::get_last_answer) == Some(level);
+                }
+                if is_confirmed {
+                    row.handle_confirmation(answer.node);
+                }
+            }
+            AnswerOutcome::Scored(levels) | AnswerOutcome::ScoredV4(levels) => {
                 let rescoring_index = Some(self.progress.queue.rescoring_index)
                     .filter(|&index| index <= answer.read_index);
                 for &(token, level) in levels {
@@ -166,6 +226,7 @@ impl Transaction<'_> {
                         previous_level: ScorerSettings::get_last_answer(stored_level),
                         log_index: self.progress.get_position().index,
                         rescoring_index: rescoring_index.unwrap_or(0),
+                        holds_first_answer: matches!(answer.outcome, AnswerOutcome::Scored(_)),
                     };
                     if row.accept_level(proposal, now_ms) && proposal.level != stored_level {
                         changed_levels.push((token, proposal.level));
@@ -218,12 +279,23 @@ impl State {
     }
 
     pub(super) fn read_job(&self, hash: u64) -> io::Result<Job> {
-        let row = self.read_queue_row(hash)?;
-        Ok(Job {
-            hash,
-            preferred_node: row.get_preferred_node(),
-            is_failing: row.is_failing(),
-        })
+        Ok(self.read_queue_row(hash)?.to_job(hash))
+    }
+
+    /// Returns the hash of the last row in the first of `lanes` that has one.
+    pub(super) fn find_last_queued_hash(
+        &self,
+        lanes: impl Iterator<Item = u8>,
+    ) -> io::Result<Option<u64>> {
+        let version = self.database.get_version()?;
+        for lane in lanes {
+            let start_ms = self.lane_starts.0[usize::from(lane)].load(Ordering::Acquire);
+            let keys = create_due_key(lane, start_ms, 0)..vec![DUE_TIME_PREFIX, lane + 1];
+            if let Some(row) = version.keyspaces[RECORDS].range(keys).next_back() {
+                return parse_key_field(&row.key().map_err(convert_error)?, 10).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Returns each lane that may have a row, with the earliest possible due time.

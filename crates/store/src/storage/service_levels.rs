@@ -138,6 +138,20 @@ impl Transaction<'_> {
         log_index
     }
 
+    /// During a switch, makes the previous scorer's level that of `token` until the service scores it.
+    pub(super) fn copy_previous_scorer_level(&mut self, token: Token) -> io::Result<()> {
+        let Some(ScorerSettings::SwitchingToService(scorer)) = self.progress.scorer.clone() else {
+            return Ok(());
+        };
+        let entry = self.load_tally(token)?.to_index_entry();
+        match entry.filter(|entry| entry.report_count() > 0) {
+            Some(entry) => {
+                self.set_service_level(token, scorer.score(&entry, self.progress.unix_day).value())
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Has no effect on an identifier whose current reports the service has scored.
     pub(super) fn restore_service_level(
         &mut self,

@@ -24,6 +24,7 @@ use super::schema::{
     API_TOKENS_KEY, NORMALIZATION_KEY, Progress, Record, create_leader_key, create_report_key,
     create_tally_key,
 };
+use super::scoring_queue::select_priority;
 use super::search::list_search_keys;
 use super::shards::Shards;
 use super::state::State;
@@ -33,6 +34,7 @@ use crate::codec::{create_corruption_error, encode};
 use crate::raft_types::{Command, Entry, Operation, Outcome, StoredMembership};
 use crate::recovery::history::get_history_number;
 use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
+use crate::rescoring::queue_row::Priority;
 
 pub(super) struct PendingTally {
     pub(super) tally: Tally,
@@ -110,6 +112,8 @@ pub(super) struct Transaction<'a> {
     pub(super) are_rules_changed: bool,
     /// The lane and the due time of each row that the scoring queue has gained.
     pub(super) queued_due_times: Vec<(u8, u64)>,
+    /// That of the current changes.
+    pub(super) scoring_priority: Priority,
     pub(super) restarts_activation_delay: bool,
     /// Whether the operation that is being applied is [`Operation::Stage`].
     pub(super) is_staging: bool,
@@ -138,6 +142,7 @@ impl<'a> Transaction<'a> {
             shards_slot,
             are_rules_changed: false,
             queued_due_times: Vec::new(),
+            scoring_priority: Priority::Live,
             restarts_activation_delay: false,
             is_staging: false,
         })
@@ -176,6 +181,7 @@ impl<'a> Transaction<'a> {
 
     fn apply_command(&mut self, command: &Command) -> io::Result<Vec<Outcome>> {
         self.unix_time_ms = command.unix_time_ms;
+        self.scoring_priority = select_priority(&command.operations);
         if let Some(unix_time_ms) = command.unix_time_ms {
             self.set_day(self.progress.select_day(unix_time_ms));
         }
@@ -317,6 +323,7 @@ impl<'a> Transaction<'a> {
         }
         self.refresh_timelines()?;
         if let Some(unix_time_ms) = command.unix_time_ms {
+            self.scoring_priority = Priority::Background;
             self.update_expiry(unix_time_ms)?;
         }
         Ok(outcomes)
@@ -360,13 +367,7 @@ impl<'a> Transaction<'a> {
                     self.replace_report(&saved, existing.state, report)?;
                     SaveOutcome::Amended
                 }
-                Some(saved) if self.is_replaced_revision(report, &saved)? => {
-                    // This has put the replaced content in the log again.
-                    self.record_erasure();
-                    SaveOutcome::Duplicate
-                }
-                Some(content) if !content.has_same_content(report) => SaveOutcome::Conflict,
-                Some(_) => SaveOutcome::Duplicate,
+                Some(saved) => self.compare_save(report, &saved)?,
                 None => {
                     // This late retry has put the content in the log again.
                     self.record_erasure();
@@ -455,6 +456,9 @@ impl<'a> Transaction<'a> {
         let features = report.to_features();
         for token in self.list_counted_tokens(report)? {
             self.update_tally(token, &features, is_added)?;
+            if report.content.level.is_none() {
+                self.copy_previous_scorer_level(token)?;
+            }
         }
         self.update_schedules(report, is_added)?;
         if report.content.level.is_none() {
@@ -494,7 +498,8 @@ impl<'a> Transaction<'a> {
             ));
         }
         let entry = pending.to_index_entry();
-        if entry.is_none_or(|entry| entry.report_count() == 0) {
+        // A report with its own level can return to the scorer.
+        if entry.is_none() {
             (pending.service_level, pending.live_service_level) = (0, None);
         }
         self.track_change(token.to_hash(), [previous_entry, entry]);

@@ -20,4 +20,5 @@ mod recovery;
 mod replacement;
 mod reports;
 mod scoring;
+mod scoring_fallbacks;
 mod staging;

@@ -684,7 +684,7 @@ async fn reply_of_an_overdue_call_applies_although_every_later_call_fails() {
 }
 
 /// Waits until no node would repeat the first sweep.
-async fn wait_for_first_sweep(group: &Group) {
+pub async fn wait_for_first_sweep(group: &Group) {
     wait_until("the first sweep counts", || {
         (group.list_running()).all(|(_, store)| store.get_status().rescored_index > 0)
     })

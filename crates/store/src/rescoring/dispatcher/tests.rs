@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use super::*;
-use crate::rescoring::queue_row::{QueueRow, is_due};
+use crate::rescoring::queue_row::{Priority, QueueRow, is_due};
 
 const STEP_MS: u64 = 10;
 const TIMEOUT_MS: u64 = 10_000;
 const SUCCESS: Response = (STEP_MS, None);
 const HANG: Response = (TIMEOUT_MS, Some(CallFailure::Timeout));
 const OUTAGE: Response = (STEP_MS, Some(CallFailure::Outage));
+const ERROR: Response = (STEP_MS, Some(CallFailure::Error));
 const DISCONNECTION: Response = (STEP_MS, Some(CallFailure::Disconnection));
 
 /// The duration of a call in milliseconds, and its failure.
@@ -46,8 +47,16 @@ impl<F: FnMut(u64, u8, &[u64]) -> Response> Simulation<F> {
     }
 
     fn add_reports(&mut self, hashes: Range<u64>) {
+        self.add_changes(hashes, Priority::Live);
+    }
+
+    fn add_changes(&mut self, hashes: Range<u64>, priority: Priority) {
         for hash in hashes {
-            (self.rows.entry(hash).or_default()).handle_change(1, true, self.now_ms as i64);
+            let row = self
+                .rows
+                .entry(hash)
+                .or_insert_with(QueueRow::create_finished);
+            row.handle_change(1, true, priority, self.now_ms as i64);
         }
     }
 
@@ -63,8 +72,11 @@ impl<F: FnMut(u64, u8, &[u64]) -> Response> Simulation<F> {
                 }
             }
             if self.now_ms.is_multiple_of(50) {
-                self.add_due_jobs(false);
-                self.add_due_jobs(true);
+                for is_live in [true, false] {
+                    let limit = self.dispatcher.get_capacity(is_live);
+                    self.add_due_jobs(limit, |job| !job.is_failing() && job.is_live == is_live);
+                }
+                self.add_due_jobs(self.dispatcher.get_failing_capacity(), Job::is_failing);
             }
             for request in self.dispatcher.poll_calls(now) {
                 self.start_call(request);
@@ -87,33 +99,40 @@ impl<F: FnMut(u64, u8, &[u64]) -> Response> Simulation<F> {
         }
     }
 
-    fn add_due_jobs(&mut self, is_failing: bool) {
+    fn add_due_jobs(&mut self, limit: usize, filter: impl Fn(&Job) -> bool) {
         let due_rows = self.rows.iter().filter(|(hash, row)| {
-            row.is_failing() == is_failing
-                && is_due(row.get_lane(), row.get_due_ms(), self.now_ms as i64)
+            is_due(row.get_lane(), row.get_due_ms(), self.now_ms as i64)
                 && !self.dispatcher.jobs.contains_key(hash)
         });
-        let jobs = due_rows.map(|(&hash, _)| Job {
-            hash,
-            preferred_node: None,
-            is_failing,
-        });
-        let jobs = jobs
-            .take(self.dispatcher.get_capacity(is_failing))
-            .collect();
+        let jobs = due_rows.map(|(&hash, row)| row.to_job(hash));
+        let jobs = jobs.filter(filter).take(limit).collect();
         self.dispatcher.add_jobs(jobs);
     }
 
     fn start_call(&mut self, request: CallRequest) {
         let hashes = match request.content {
             CallContent::Batch(hashes) => hashes,
-            CallContent::Control(hash) => vec![hash.unwrap_or(request.id % self.rows.len() as u64)],
+            CallContent::Control(candidate) => vec![self.find_control_hash(candidate, request.id)],
         };
         self.calls.push((self.now_ms, hashes.len()));
         let (duration_ms, failure) = (self.respond)(self.now_ms, request.node, &hashes);
         let result = failure.map_or(CallResult::Scored(hashes[0]), CallResult::Failed);
         self.results
             .insert((self.now_ms + duration_ms, request.id), result);
+    }
+
+    fn find_control_hash(&self, candidate: ControlCandidate, id: CallId) -> u64 {
+        let find_last = |is_unscored| {
+            let mut rows = self.rows.iter().filter(|(_, row)| !row.is_failing());
+            Some(*rows.rfind(|(_, row)| row.is_unscored() == is_unscored)?.0)
+        };
+        let hash = match candidate {
+            ControlCandidate::Hash(hash) => Some(hash),
+            ControlCandidate::LastChanged => find_last(true),
+            ControlCandidate::LastScored => find_last(false),
+            ControlCandidate::Random => None,
+        };
+        hash.unwrap_or(id % self.rows.len() as u64)
     }
 
     /// Returns how long after `start_ms` each of `hashes` has had an answer.
@@ -200,12 +219,7 @@ fn service_that_exits_on_one_identifier_and_is_unavailable_after_each_start_exit
 /// A proxy in front of a stopped service closes connections, or lets them hang.
 #[test]
 fn outage_of_any_kind_blames_no_identifier_and_due_calls_follow_its_end() {
-    for response in [
-        OUTAGE,
-        DISCONNECTION,
-        HANG,
-        (STEP_MS, Some(CallFailure::Error)),
-    ] {
+    for response in [OUTAGE, DISCONNECTION, HANG, ERROR] {
         let is_down = |now_ms| (6_000..100_000).contains(&now_ms);
         let mut simulation = Simulation::new(
             3,
@@ -269,11 +283,7 @@ fn overdue_call_finishes_no_job_that_was_added_after_its_start() {
     let now = Instant::now();
     let later = now + MIN_OVERDUE_DELAY;
     let mut dispatcher = Dispatcher::new([0], now);
-    let jobs = [1, 2].map(|hash| Job {
-        hash,
-        preferred_node: None,
-        is_failing: false,
-    });
+    let jobs = [1, 2].map(|hash| QueueRow::default().to_job(hash));
     dispatcher.add_jobs(jobs.into());
     let overdue_id = dispatcher.poll_calls(now)[0].id;
     // The control call, and then the first part.
@@ -289,4 +299,110 @@ fn overdue_call_finishes_no_job_that_was_added_after_its_start() {
         dispatcher.handle_result(overdue_id, CallResult::Scored(1), later),
         [2]
     );
+}
+
+#[test]
+fn history_on_which_the_service_fails_delays_no_later_report() {
+    const HISTORY: Range<u64> = 0..5_000;
+    for priority in [Priority::Background, Priority::Live] {
+        let is_unknown = |hashes: &[u64]| hashes.iter().any(|hash| HISTORY.contains(hash));
+        let mut simulation = Simulation::new(
+            3,
+            |_, _, hashes| if is_unknown(hashes) { ERROR } else { SUCCESS },
+        );
+        simulation.add_changes(HISTORY, priority);
+        simulation.run_until(10_000);
+        simulation.add_reports(5_000..5_001);
+        simulation.run_until(90_000);
+        let max_delay_ms = if priority == Priority::Live {
+            60_000
+        } else {
+            3_000
+        };
+        assert!(simulation.measure_delay_ms(5_000..5_001, 10_000) <= max_delay_ms);
+        assert_eq!(simulation.list_failed_hashes(), Vec::from_iter(HISTORY));
+    }
+}
+
+#[test]
+fn identifier_for_which_every_instance_is_unavailable_is_isolated() {
+    for node_count in [1, 3] {
+        let is_unavailable = |hashes: &[u64]| hashes.iter().any(|hash| hash % 1000 == 999);
+        let mut simulation = Simulation::new(node_count, |_, _, hashes| {
+            if is_unavailable(hashes) {
+                OUTAGE
+            } else {
+                SUCCESS
+            }
+        });
+        simulation.add_reports(0..3_001);
+        simulation.run_until(5_000);
+        assert_eq!(simulation.list_failed_hashes(), [999, 1999, 2999]);
+        assert_eq!(simulation.answer_times_ms.len(), 2_998);
+    }
+}
+
+#[test]
+fn instance_that_answers_only_the_control_identifier_is_bypassed() {
+    for (response, failed_count) in [ERROR, OUTAGE, HANG].into_iter().cartesian_product([1, 2]) {
+        let mut simulation = Simulation::new(3, |_, node, hashes| {
+            if node < failed_count && hashes != [0] {
+                response
+            } else {
+                SUCCESS
+            }
+        });
+        simulation.add_reports(0..1);
+        simulation.run_until(100);
+        simulation.add_reports(1..2);
+        simulation.run_until(60_000);
+        let is_blamed_for_timeout = response == HANG && failed_count == 2;
+        let max_delay_ms = if is_blamed_for_timeout { 42_000 } else { 1_500 };
+        assert!(simulation.measure_delay_ms(1..2, 100) <= max_delay_ms);
+    }
+}
+
+#[test]
+fn backlog_delays_no_live_report() {
+    let mut simulation =
+        Simulation::new(3, |_, _, hashes| (STEP_MS + hashes.len() as u64 / 2, None));
+    simulation.add_changes(0..20_000, Priority::Background);
+    simulation.run_until(1_000);
+    simulation.add_reports(20_000..20_001);
+    simulation.run_until(2_000);
+    assert!(simulation.measure_delay_ms(20_000..20_001, 1_000) <= 100);
+    assert!(simulation.answer_times_ms.len() < 10_000);
+}
+
+/// The thread finishes a call that the node has cancelled.
+#[test]
+fn service_with_one_thread_that_hangs_on_one_identifier_gets_no_other_blamed() {
+    for (node_count, hanging_hash) in [1, 3].into_iter().cartesian_product([0, 1, 450, 899]) {
+        let mut idle_at_ms = [0; 3];
+        let mut simulation = Simulation::new(node_count, |now_ms, node, hashes| {
+            let idle_at_ms = &mut idle_at_ms[usize::from(node)];
+            let duration_ms = if hashes.contains(&hanging_hash) {
+                12_000
+            } else {
+                1
+            };
+            *idle_at_ms = now_ms.max(*idle_at_ms) + duration_ms;
+            match *idle_at_ms - now_ms {
+                TIMEOUT_MS.. => HANG,
+                duration_ms => (duration_ms, None),
+            }
+        });
+        simulation.add_reports(0..900);
+        simulation.run_until(60_000);
+        assert_eq!(simulation.list_failed_hashes(), [hanging_hash]);
+        let delays_ms = [0..hanging_hash, hanging_hash + 1..900]
+            .map(|hashes| (!hashes.is_empty()).then(|| simulation.measure_delay_ms(hashes, 0)));
+        // The thread is blocked once for the batch, for a part, and for each of two calls alone.
+        assert!(
+            delays_ms
+                .into_iter()
+                .flatten()
+                .all(|delay_ms| delay_ms <= 50_000)
+        );
+    }
 }

@@ -5,7 +5,9 @@ use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
 use crate::config::StoreOptions;
-use crate::raft_types::Operation;
+use crate::raft_types::{Operation, Outcome};
+use crate::report::SaveOutcome::{Conflict, Duplicate};
+use crate::storage::transaction::Transaction;
 use crate::test_data::{create_entry, create_report};
 
 #[tokio::test]
@@ -63,4 +65,35 @@ async fn late_retry_of_a_replaced_amendment_needs_another_erasure() {
     let state = storage.machine.get_current().state;
     assert_eq!(state.index.get(&Token([2; 16])), None);
     assert_eq!(state.erasure.lock().pending_since_ms, Some(8));
+}
+
+#[tokio::test]
+async fn save_is_a_duplicate_only_with_the_original_or_the_current_level() {
+    for (amended_token, expected) in [
+        (1, [Duplicate, Duplicate, Conflict]),
+        (2, [Duplicate, Conflict, Conflict]),
+    ] {
+        let directory = TempDir::new().unwrap();
+        let storage = open_storage(directory.path(), &StoreOptions::default())
+            .await
+            .unwrap();
+        let create_revision = |token, revision, level| {
+            let mut report = create_report("case-1", &[token]);
+            (report.content.revision, report.content.level) = (revision, Some(level));
+            report
+        };
+        let writes = vec![
+            Operation::Save(create_revision(1, 1, 1)),
+            Operation::Amend(create_revision(amended_token, 2, 2)),
+        ];
+        let retries = [1, 2, 4].map(|level| Operation::Save(create_revision(1, 1, level)));
+        let entries = vec![
+            create_entry(0, Some(7), writes),
+            create_entry(1, Some(7), retries.into()),
+        ];
+        let current = storage.machine.get_current();
+        let mut transaction = Transaction::new(&current.state, current.progress).unwrap();
+        let outcomes = transaction.apply_entries(&entries).unwrap();
+        assert_eq!(outcomes[1], expected.map(Outcome::Save));
+    }
 }

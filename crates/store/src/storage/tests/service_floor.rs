@@ -13,6 +13,7 @@ use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Operation};
 use crate::storage::schema::create_former_tokens_key;
 use crate::storage::scoring_items::ScoringBatch;
+use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::state::State;
 use crate::test_data::{create_entry, create_report, hash_identifier};
@@ -208,4 +209,41 @@ async fn first_periodic_sweep_dates_a_retokenization_without_a_time() {
         times_ms.extend(state.read_retokenization_time().unwrap());
     }
     assert_eq!(times_ms, [0, 3000, 3000]);
+}
+
+#[tokio::test]
+async fn level_that_is_pending_since_an_earlier_term_is_overdue() {
+    let directory = TempDir::new().unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let report = create_report("case-1", &[1]);
+    let answer = Answer {
+        hash: hash_identifier(&report.content.identifiers[0]),
+        read_index: 1,
+        node: 0,
+        outcome: AnswerOutcome::Scored(vec![(report.tokens[0], 4)]),
+    };
+    let record_answers = |answers, sweep_position| {
+        Operation::RecordAnswers(AnswerBatch {
+            answers,
+            sweep_position,
+        })
+    };
+    let commands = [
+        vec![Operation::SetScorer(ScorerSettings::ServiceWithFloor)],
+        vec![Operation::Save(report)],
+        vec![Operation::RequestSweep],
+        vec![record_answers(Vec::new(), Some((0, u64::MAX)))],
+        vec![record_answers(Vec::new(), Some((2, u64::MAX)))],
+        vec![record_answers(vec![answer], None)],
+        Vec::new(),
+    ];
+    let create_entry = |(index, operations)| create_entry(index, Some(7), operations);
+    let mut entries = Vec::from_iter((0..).zip(commands).map(create_entry));
+    entries.last_mut().unwrap().log_id.leader_id.term += 1;
+    apply_entries(&mut storage.machine, entries).await.unwrap();
+    let current = storage.machine.get_current();
+    assert_eq!(current.progress.queue.pending_count, 1);
+    assert!(current.state.is_activation_overdue());
 }

@@ -16,7 +16,7 @@ use crate::codec::encode;
 use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Operation};
 use crate::report::StoredReport;
-use crate::rescoring::queue_row::FAILING_LANE;
+use crate::rescoring::queue_row::LANE_COUNT;
 use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
 use crate::test_data::{create_entry, create_report, hash_identifier};
 
@@ -37,8 +37,8 @@ fn create_amended_report(revision: u64, level: u8) -> StoredReport {
 fn create_answer(read_index: u64, token_number: u8, level: Option<u8>) -> Operation {
     let StoredReport { content, tokens } = create_report("case-2", &[token_number]);
     let outcome = match level {
-        Some(level) => AnswerOutcome::Scored(vec![(tokens[0], level)]),
-        None => AnswerOutcome::Failed {
+        Some(level) => AnswerOutcome::ScoredV4(vec![(tokens[0], level)]),
+        None => AnswerOutcome::FailedV4 {
             is_costly: true,
             report_id: content.report_id,
         },
@@ -109,11 +109,14 @@ async fn version_4_data_directory_opens() {
     let state = storage.machine.get_current().state;
     let record = state.read_report("case-1".to_owned()).unwrap().unwrap();
     assert_eq!(record.report, Some(create_amended_report(5, 3)));
-    let lanes = Vec::from_iter(1..=FAILING_LANE);
+    let lanes = Vec::from_iter(1..LANE_COUNT as u8);
     let jobs = state
         .read_due_jobs(&lanes, 60_000, &HashSet::new(), 9)
         .unwrap();
-    let jobs = Vec::from_iter(jobs.iter().map(|job| (job.preferred_node, job.is_failing)));
+    let jobs = Vec::from_iter(
+        jobs.iter()
+            .map(|job| (job.preferred_node, job.is_failing())),
+    );
     assert_eq!(jobs, [(Some(2), false), (None, true)]);
     assert_eq!(look_up_levels(&state), [3, 2]);
 
