@@ -76,6 +76,7 @@ def run_schedules(workspace: Path, schedule_count: int, thread_count: int) -> st
     program = TARGET_DIRECTORY / "debug/examples/simulate"
     for mode, options in [
         ("registers", [f"--count={schedule_count}"]),
+        ("markers", ["--markers", f"--count={schedule_count // 4}"]),
         ("system", ["--system", f"--count={schedule_count // 20}"]),
     ]:
         command = [str(program), f"--threads={thread_count}", *options]

@@ -1,14 +1,18 @@
-# After a peer's reboot, an absent aggregator needs an attestation (open)
+# After a peer's reboot, an absent aggregator needed an attestation
 
 **Found by** an independent tester of the recovery fixes, a model, by reading.
 
-**How it shows.** In the simulator, two of five aggregators are down. A third restarts, and a fourth reboots and is attested. When the third stops and an absent node returns, its intact marker
-does not count. The committee refuses queries until `nilhaven attest`, or until another node returns.
+**How it showed.** In the simulator, two of five aggregators were down. A third restarted, and a fourth rebooted and was attested. When the third stopped and an absent node returned, its intact marker
+did not count. The committee refused queries until `nilhaven attest`, or until another node returned.
 
-**Cause.** A rebooted node assumes that any node may have introduced the epoch on its disk. Without a quorum of voting peers, it keeps that assumption as a known recovery of each absent node.
+**Cause.** A rebooted node assumed that any node may have introduced the epoch on its disk. Without a quorum of voting peers, it kept that assumption as a known recovery of each absent node.
 
-**Attempt.** The assumption ended with the first recovery, as it does [after an upgrade](upgrade-stops-healthy-voter.md). That ended the outage, but let a replaced process form a quorum
-that lacked a chosen value, in `reboot_of_the_only_source_of_an_attested_copy_does_not_conceal_the_replaced_process`. That case needs an operator who attests a copied disk, against the manual.
-A second answer is worse than a refusal that names its remedy, so the assumption stays.
+**Failed attempt.** The assumption ended with the first recovery, as it did [after an upgrade](upgrade-stops-healthy-voter.md). That ended the outage, but let a replaced process form a quorum
+that lacked a chosen value, if the rebooted node was the only source of an attested copy.
 
-**Test.** `known_issue_a_node_that_was_down_during_a_restart_and_a_reboot_needs_an_attestation`, which is expected to fail.
+**Fix.** The log's metadata has the epoch of each node's last recovery, and a source syncs it before it replies. A rebooted node therefore assumes nothing.
+
+**Cost.** Version 4 of the decision log. An earlier log takes the epochs from its marker. If it has none at its first start, the assumption is made once more.
+
+**Tests.** `node_that_was_down_during_a_restart_and_a_reboot_needs_no_attestation`, `rebooted_nodes_do_not_count_a_marker_that_was_left_on_another_machine`,
+`marker_of_release_0_6_0_supplies_the_recovery_epochs_while_it_is_intact`, `version_3_fixture_is_readable`.

@@ -32,6 +32,26 @@ A node moves to another machine, votes there, and returns to the first, whose di
 - Syncing a new epoch would make a superseded marker look current, so it is revoked first.
 - **Store.** The marker lists the Raft IDs that ran on its disk. The node's voter in the highest log must be one of them.
 
+## A failed recovery must not supersede its own marker
+
+Sources recorded a recovery in round 2, and a marker was compared by its disk's epoch. A node whose own write of that epoch
+[failed](../bugs/failed-recovery-discards-marker.md) therefore looked like one that had recovered elsewhere.
+
+| option | result |
+|---|---|
+| sync the epoch locally before any peer is asked | rejected on paper: the node can sync it alone, and a replacement then takes the same epoch |
+| record every recovery in round 3 | rejected on paper: between the rounds, a replaced process could enter its replacement's epoch |
+| never record a recovery that has an intact marker | rejected on paper: a snapshot of the whole machine would count after later recoveries |
+| record the incarnation with each epoch, in the marker and at the peers | not built: a marker needs a list of its attempts, and merges need a rule for two incarnations with one epoch |
+| compare a marker by its *confirmed* epoch, and record a recovery with an intact marker in round 3 | chosen |
+
+Such a recovery names its marker's confirmed epoch in round 2, and a source that knows of a later recovery refuses. Any other process of the node needs t peers
+as sources, and so shares one with it. After round 2, no such process has therefore recovered since, and none can get an epoch up to the new one.
+The marker then confirms that epoch, and only then do the sources record it. After round 3 they hold what they held before this change.
+
+The confirmed epoch also closes [a gap](../bugs/marker-with-replacements-epoch.md) of the old comparison. The records are now [on the disk](../bugs/reboot-discards-absent-marker.md),
+so the assumption above remains only for the log of an earlier release without a marker.
+
 ## The store needs more than a majority
 
 A generation begins with one voter, so a missing node may be a quorum by itself. The model gained markers, operators and moves:

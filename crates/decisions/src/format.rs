@@ -22,15 +22,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::version_1::ProposalV1;
 
-/// Version of the segments that are written. Those of versions 1 and 2 are read too.
-pub const FORMAT_VERSION: u32 = 3;
+/// Version of the segments that are written. Those of versions 1 to 3 are read too.
+pub const FORMAT_VERSION: u32 = 4;
 
 /// Length of a segment's header.
 pub const HEADER_BYTES: usize = 28;
 
 const SEGMENT_MAGIC: [u8; 8] = *b"NHDECIS\0";
 const SEGMENT_SUFFIX: &str = ".segment";
-/// Lets the parser find the next frame after a corrupt one.
+/// Lets the parser find the next frame after a corrupt one. Records are unchanged since version 3.
 const FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x03];
 /// Version 2 has no [`Record::Copy`], and stores copies like votes.
 const VERSION_2_FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x02];

@@ -38,7 +38,7 @@ use crate::cache::ProposalCache;
 pub use crate::error::DecisionError;
 use crate::format::{Location, Record, encode_frame};
 use crate::log::{Log, QueuedRecord, Summary, get_first_live_bucket};
-use crate::marker::{LogMarker, find_undamaged_position, verify_log};
+use crate::marker::{LogMarker, find_former_recovery_epochs, find_undamaged_position, verify_log};
 pub use crate::range_reader::DecisionReader;
 use crate::range_reader::read_bucket;
 use crate::writer::Writer;
@@ -131,15 +131,17 @@ impl DiskStore {
             work_available: Condvar::new(),
         });
         let hasher = KeyHasher::default();
-        let loaded = load::load_log(&log, &hasher)?;
+        let mut loaded = load::load_log(&log, &hasher)?;
         let undamaged_position = find_undamaged_position(&log.marker.lock(), &loaded);
         let evidence = {
             let mut marker = log.marker.lock();
             verify_log(&mut marker, &loaded)?;
+            let former_epochs = find_former_recovery_epochs(&marker, loaded.summary.marks);
+            loaded.metadata.recovery_epochs = loaded.metadata.recovery_epochs.or(former_epochs);
             DiskEvidence {
                 state: marker.get_state(),
                 manifest_version: marker.get_summary().manifest_version,
-                recovery_epochs: marker.get_summary().recovery_epochs,
+                confirmed_epoch: marker.get_summary().confirmed_epoch,
             }
         };
         let (marks, vote_count) = (loaded.summary.marks, loaded.summary.vote_count);
@@ -361,7 +363,7 @@ impl DecisionStore for DiskStore {
         self.evidence = evidence;
         self.log.marker.lock().update(|state, synced| {
             (*state, synced.manifest_version) = (evidence.state, evidence.manifest_version);
-            synced.recovery_epochs = evidence.recovery_epochs;
+            synced.confirmed_epoch = evidence.confirmed_epoch;
         })
     }
 

@@ -24,9 +24,14 @@ pub(crate) struct SyncedLog {
     pub manifest_version: u32,
     /// The marks that were last written into a header in place, which changes no digest.
     pub marks: Marks,
+    /// Only releases 0.5.0 and 0.6.0 write this. The metadata has it since.
     pub recovery_epochs: Option<RecoveryEpochs>,
     /// A marker of release 0.5.0 has its zero padding here.
     pub metadata_generation: u64,
+    /// A marker of release 0.6.0 has its zero padding here.
+    pub confirmed_epoch: Option<u32>,
+    /// The part of `digest` that is expired and being removed, so that the log may lack it.
+    pub expired_digest: u64,
 }
 
 /// A valid header's term of its segment's digest. Each valid frame adds its length and checksum.
@@ -37,7 +42,7 @@ pub(crate) fn verify_log(marker: &mut LogMarker, loaded: &LoadedLog) -> io::Resu
     marker.update(|state, synced| {
         let is_altered = match synced.end_offset {
             0 => loaded.metadata_files.has_unrepaired_damage(),
-            _ => loaded.integrity.marked_digest != synced.digest,
+            _ => ![0, synced.expired_digest].contains(&synced.digest.wrapping_sub(loaded.integrity.marked_digest)),
         };
         let marks = loaded.summary.marks;
         let lacks_marks = marks.epoch < synced.marks.epoch || marks.watermark_ms < synced.marks.watermark_ms;
@@ -48,7 +53,18 @@ pub(crate) fn verify_log(marker: &mut LogMarker, loaded: &LoadedLog) -> io::Resu
             *state = DiskState::Altered;
         }
         (synced.end_offset, synced.digest) = (loaded.next_offset, loaded.integrity.digest);
+        synced.expired_digest = 0;
     })
+}
+
+/// Returns the recovery epochs that an earlier release has kept in `marker`, if that is intact.
+pub(crate) fn find_former_recovery_epochs(
+    marker: &LogMarker,
+    marks: Marks,
+) -> Option<RecoveryEpochs> {
+    let epochs = marker.get_summary().recovery_epochs?;
+    // An epoch that the disk lacks was never reported as synced.
+    (marker.get_state() == DiskState::Intact).then(|| epochs.map(|epoch| epoch.min(marks.epoch)))
 }
 
 /// Returns the position before the damage in `loaded`, unless `marker` can tell whether that was synced.

@@ -7,6 +7,7 @@
 //!
 //! The valid file with the higher generation counts, so a torn write leaves the previous contents. Unlike a
 //! rename, this needs no free space. The segments are those whose damage a recovery has repaired.
+//! In version 3, `LogMetadata` ends before `recovery_epochs`.
 
 use std::fs::File;
 use std::io;
@@ -96,8 +97,21 @@ fn decode_file(bytes: &[u8]) -> Option<(u32, u64, &[u8])> {
         .then_some((version, generation, body))
 }
 
-fn decode_body(body: &[u8]) -> Option<(LogMetadata, Vec<DamagedSegment>)> {
-    let (metadata, mut rest) = postcard::take_from_bytes(body).ok()?;
+fn decode_body(version: u32, body: &[u8]) -> Option<(LogMetadata, Vec<DamagedSegment>)> {
+    let (metadata, mut rest) = if version == 3 {
+        let ((recovery_epoch, history, fences), rest) = postcard::take_from_bytes(body).ok()?;
+        (
+            LogMetadata {
+                recovery_epoch,
+                history,
+                fences,
+                recovery_epochs: None,
+            },
+            rest,
+        )
+    } else {
+        postcard::take_from_bytes(body).ok()?
+    };
     let mut repaired_segments = Vec::new();
     while !rest.is_empty() {
         let segment;
@@ -118,9 +132,11 @@ pub(crate) fn load_metadata(log: &Log) -> Result<(MetadataFiles, LogMetadata), D
         }
         let (bytes, _) = read_segment_file(log, &path).map_err(DecisionError::with_path(&path))?;
         match decode_file(&bytes) {
-            Some((FORMAT_VERSION, generation, body)) if generation > newest.0.generation => {
+            Some((version @ 3..=FORMAT_VERSION, generation, body))
+                if generation > newest.0.generation =>
+            {
                 let (metadata, repaired_segments) =
-                    decode_body(body).ok_or(DecisionError::Corrupt { path })?;
+                    decode_body(version, body).ok_or(DecisionError::Corrupt { path })?;
                 let files = MetadataFiles {
                     generation,
                     damaged_segments: Vec::new(),
@@ -129,7 +145,7 @@ pub(crate) fn load_metadata(log: &Log) -> Result<(MetadataFiles, LogMetadata), D
                 };
                 newest = (files, metadata);
             }
-            Some((FORMAT_VERSION, ..)) | None => {}
+            Some((3..=FORMAT_VERSION, ..)) | None => {}
             Some((version, ..)) => return Err(DecisionError::UnsupportedVersion { path, version }),
         }
     }

@@ -213,9 +213,9 @@ impl Writer {
         drop(expired_buckets);
         while let Some((base_offset, segment)) = self.take_expired_segment() {
             let path = get_segment_path(&self.log.directory, base_offset);
-            let result = self
-                .update_marker(|synced| synced.digest = synced.digest.wrapping_sub(segment.digest));
-            if let Err(error) = result.and(fs::remove_file(&path)) {
+            // The next opening finds a segment that remains, and deletes it.
+            if let Err(error) = self.remove_expired_data(segment.digest, || fs::remove_file(&path))
+            {
                 tracing::warn!(path = %path.display(), %error, "cannot delete an expired decision segment");
             }
             if !self.log.state.lock().queue.is_empty() {
@@ -225,6 +225,20 @@ impl Writer {
         if let Err(error) = self.truncate_newest_segment() {
             tracing::warn!(%error, "cannot truncate an expired decision segment");
         }
+    }
+
+    /// Calls `remove`, which takes `digest` from the log. The marker matches the log if the process ends at any step.
+    fn remove_expired_data(
+        &self,
+        digest: u64,
+        remove: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.update_marker(|synced| synced.expired_digest = digest)?;
+        remove()?;
+        self.update_marker(|synced| {
+            synced.digest = synced.digest.wrapping_sub(digest);
+            synced.expired_digest = 0;
+        })
     }
 
     /// On a full disk, cuts the newest segment down to its header once it has no unexpired value. No later
@@ -250,24 +264,21 @@ impl Writer {
             return Ok(());
         }
         self.overwrite_header(base_offset, self.synced.marks)?;
-        let empty_segment = Segment {
-            digest: HEADER_DIGEST,
-            ..Segment::default()
+        let publish_empty_segment = |digest| {
+            let segment = Segment {
+                digest,
+                ..Segment::default()
+            };
+            self.log.state.lock().segments.insert(base_offset, segment);
         };
-        self.log
-            .state
-            .lock()
-            .segments
-            .insert(base_offset, empty_segment);
+        publish_empty_segment(digest);
         let truncate_file = || {
-            self.update_marker(|synced| {
-                synced.digest = synced
-                    .digest
-                    .wrapping_sub(digest)
-                    .wrapping_add(HEADER_DIGEST);
-            })?;
             let file = File::options().write(true).open(&path)?;
-            file.set_len(HEADER_BYTES as u64)?;
+            self.remove_expired_data(digest.wrapping_sub(HEADER_DIGEST), || {
+                file.set_len(HEADER_BYTES as u64)?;
+                publish_empty_segment(HEADER_DIGEST);
+                Ok(())
+            })?;
             file.sync_data()
         };
         truncate_file().map_err(DecisionError::with_path(&path))

@@ -38,6 +38,8 @@ pub struct LogMetadata {
     pub history: LogHistory,
     /// The members' fences, which a handover copies too.
     pub fences: FenceTable,
+    /// The epoch of each node's last recovery that the acceptor knows of. Logs before version 4 lack it.
+    pub recovery_epochs: Option<RecoveryEpochs>,
 }
 
 impl LogMetadata {
@@ -54,8 +56,8 @@ pub struct DiskEvidence {
     pub state: DiskState,
     /// The newest manifest version that the acceptor has had. Manifests are in another directory.
     pub manifest_version: u32,
-    /// What the acceptor knew of each node's last recovery. Release 0.4.0 does not record it.
-    pub recovery_epochs: Option<RecoveryEpochs>,
+    /// See [`crate::message::SourceState::confirmed_epoch`]. Releases up to 0.6.0 do not record it.
+    pub confirmed_epoch: Option<u32>,
 }
 
 /// A summary of the registers in one time bucket, by which two acceptors find their differences.

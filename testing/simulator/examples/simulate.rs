@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use nilhaven_simulator::{Mode, Statistics, run_disaster_schedule, run_schedule};
+use nilhaven_simulator::{
+    Mode, Statistics, run_disaster_schedule, run_marker_schedule, run_schedule,
+};
 
 /// Runs random schedules of the query protocol.
 #[derive(Parser)]
@@ -17,6 +19,9 @@ struct Arguments {
     /// Like --system, with more bad disks than the fault model allows.
     #[arg(long)]
     disasters: bool,
+    /// Interrupt recoveries while a minority is down.
+    #[arg(long)]
+    markers: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -51,6 +56,8 @@ fn main() -> ExitCode {
                 outcome_count: counts.repeated_count as u64,
                 ..Statistics::default()
             })
+        } else if arguments.markers {
+            run_marker_schedule(seed)
         } else {
             run_schedule(mode, seed)
         }

@@ -23,6 +23,8 @@ pub(crate) const INJECTED_ERROR_KIND: io::ErrorKind = io::ErrorKind::StorageFull
 pub enum DiskFault {
     /// Like `TailLost` without a reboot, so the attestation marker survives.
     ProcessKilled,
+    /// Like `UnsyncedLost` without a reboot, as after write errors.
+    WritesFailed,
     /// Every unsynced write is lost.
     UnsyncedLost,
     /// The unsynced writes from a random one on are lost.
@@ -42,7 +44,7 @@ impl DiskFault {
     pub fn is_bad_disk(self) -> bool {
         !matches!(
             self,
-            Self::ProcessKilled | Self::UnsyncedLost | Self::TailLost
+            Self::ProcessKilled | Self::WritesFailed | Self::UnsyncedLost | Self::TailLost
         )
     }
 }
@@ -74,6 +76,7 @@ pub(crate) struct Disk {
     /// The contents at each earlier crash.
     backups: Vec<Vec<Write>>,
     snapshot: Vec<Write>,
+    snapshot_evidence: DiskEvidence,
     /// What the marker says when `store` is opened.
     pub evidence: DiskEvidence,
     other_machine: (Vec<Write>, DiskEvidence),
@@ -111,10 +114,25 @@ impl Disk {
     pub fn take_snapshot(&mut self) {
         let state = self.store.as_ref().expect("the node runs").lock_state();
         self.snapshot = [&self.writes, &state.writes[..self.synced_sequence as usize]].concat();
+        self.snapshot_evidence = state.evidence;
+    }
+
+    pub fn restore_marker(&mut self) {
+        self.evidence = self.snapshot_evidence;
     }
 
     pub fn restore_snapshot(&mut self) {
         self.writes.clone_from(&self.snapshot);
+    }
+
+    /// Removes from the closed store what release 0.4.0 did not record.
+    pub fn remove_recovery_epochs(&mut self) {
+        self.evidence.confirmed_epoch = None;
+        for write in &mut self.writes {
+            if let Write::Metadata(metadata) = write {
+                Arc::make_mut(metadata).recovery_epochs = None;
+            }
+        }
     }
 
     /// Returns the last write, if it needs a sync.
@@ -151,7 +169,7 @@ impl Disk {
             return;
         };
         let kept_count = match fault {
-            DiskFault::UnsyncedLost => self.synced_sequence,
+            DiskFault::WritesFailed | DiskFault::UnsyncedLost => self.synced_sequence,
             _ => rng.random_range(self.synced_sequence..=store.get_last_sequence()),
         };
         self.is_bad |= fault.is_bad_disk();
@@ -161,7 +179,9 @@ impl Disk {
         self.evidence = DiskEvidence::default();
         match fault {
             DiskFault::UnsyncedLost | DiskFault::TailLost => {}
-            DiskFault::ProcessKilled => self.evidence = store.get_evidence(),
+            DiskFault::ProcessKilled | DiskFault::WritesFailed => {
+                self.evidence = store.get_evidence()
+            }
             DiskFault::Moved => {
                 let machine = (std::mem::take(&mut self.writes), store.get_evidence());
                 (self.writes, self.evidence) = std::mem::replace(&mut self.other_machine, machine);

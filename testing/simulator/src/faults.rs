@@ -94,7 +94,7 @@ pub(crate) fn get_step(frame: &Frame) -> Steps {
             RecoveryRequest::SyncEpoch(..)
             | RecoveryRequest::RevokeMarker
             | RecoveryRequest::AnnounceEpoch(_) => 4,
-            RecoveryRequest::Confirm => 5,
+            RecoveryRequest::Confirm(_) => 5,
             RecoveryRequest::Fence(_)
             | RecoveryRequest::ListBuckets
             | RecoveryRequest::ListBucketsFrom(_) => 6,
@@ -113,6 +113,11 @@ pub(crate) fn get_step(frame: &Frame) -> Steps {
 /// Draws a step of Paxos or of recovery, most often the accept.
 pub(crate) fn draw_step(rng: &mut SimulationRng) -> Steps {
     pick_one(&[ACCEPT, 1 << rng.random_range(0..=10)], rng)
+}
+
+/// Draws a step of recovery, most often round 2 or 3.
+pub(crate) fn draw_recovery_step(rng: &mut SimulationRng) -> Steps {
+    1 << pick_one(&[4, 5, rng.random_range(3..=10)], rng)
 }
 
 /// Holds the frames of some steps from some nodes to some others.

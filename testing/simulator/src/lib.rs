@@ -38,7 +38,9 @@ pub use load::{
 pub use network::{Conditions, Frame};
 pub use request::{Request, create_value};
 pub use scenario::{Fixture, Mode, START_UNIX_MS, Scenario};
-pub use schedule::{run_audit_schedule, run_member_outage_schedule, run_schedule};
+pub use schedule::{
+    run_audit_schedule, run_marker_schedule, run_member_outage_schedule, run_schedule,
+};
 
 /// The generator of every simulated choice. Its output is the same on all platforms.
 pub type SimulationRng = rand::rngs::Xoshiro256PlusPlus;

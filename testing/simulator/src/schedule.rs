@@ -1,5 +1,7 @@
 //! One random schedule: faults and queries, then a fault-free phase that must make progress.
 
+mod markers;
+
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{MemberMessage, Rejection};
@@ -8,6 +10,7 @@ use nilhaven_protocol::timing::QUERY_DEADLINE;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 
+pub use self::markers::run_marker_schedule;
 use crate::cluster::NODES_PER_MEMBER;
 use crate::faults::{Partition, draw_conditions, draw_disk_fault, draw_step, get_step, pick_one};
 use crate::{
@@ -108,15 +111,7 @@ fn run_schedule_with(
         _ => Fixture::load(scenario),
     };
     let cluster = Cluster::from_fixture(fixture, rng.random());
-    let mut schedule = Schedule {
-        nodes: cluster.list_nodes(),
-        cluster,
-        scenario,
-        rng,
-        requests: Vec::new(),
-        partitions: Vec::new(),
-        has_audits,
-    };
+    let mut schedule = Schedule::new(cluster, scenario, rng, has_audits);
     schedule.inject_faults(member_restart_probability);
     schedule.end_faults();
     let progress = schedule.check_progress();
@@ -136,6 +131,18 @@ struct Schedule {
 }
 
 impl Schedule {
+    fn new(cluster: Cluster, scenario: Scenario, rng: SimulationRng, has_audits: bool) -> Self {
+        Self {
+            nodes: cluster.list_nodes(),
+            cluster,
+            scenario,
+            rng,
+            requests: Vec::new(),
+            partitions: Vec::new(),
+            has_audits,
+        }
+    }
+
     fn inject_faults(&mut self, member_restart_probability: f64) {
         let rng = &mut self.rng;
         let weights = WEIGHTS.map(|(action, weight)| match action {

@@ -1,7 +1,7 @@
 //! A quick run of random schedules. `examples/simulate.rs` runs more.
 
 use nilhaven_simulator::{
-    Mode, Statistics, Violation, run_audit_schedule, run_disaster_schedule,
+    Mode, Statistics, Violation, run_audit_schedule, run_disaster_schedule, run_marker_schedule,
     run_member_outage_schedule, run_schedule,
 };
 
@@ -22,6 +22,13 @@ fn register_schedules_have_duels_bad_disks_and_handovers_but_no_violation() {
     assert!(totals.rival_count > 500, "{totals:?}");
     assert!(totals.bad_disk_count > 1500, "{totals:?}");
     assert!(totals.handover_count > 100, "{totals:?}");
+}
+
+#[test]
+fn marker_schedules_interrupt_recoveries_but_need_no_operator() {
+    let totals = run_seeds(300, run_marker_schedule);
+    assert!(totals.recovery_count > 3000, "{totals:?}");
+    assert!(totals.bad_disk_count > 300, "{totals:?}");
 }
 
 #[test]

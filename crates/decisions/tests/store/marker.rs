@@ -3,8 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
+use nilhaven_attestation::Marker;
 use nilhaven_decisions::format::HEADER_BYTES;
 use nilhaven_protocol::decision_store::{DecisionStore, DiskEvidence, DiskState, Marks};
+use nilhaven_protocol::message::RecoveryEpochs;
 use tempfile::{TempDir, tempdir};
 
 use crate::support::{TestStore, create_key, create_metadata, create_proposal, list_segments};
@@ -12,7 +14,7 @@ use crate::support::{TestStore, create_key, create_metadata, create_proposal, li
 const INTACT: DiskEvidence = DiskEvidence {
     state: DiskState::Intact,
     manifest_version: 4,
-    recovery_epochs: Some([u32::MAX; _]),
+    confirmed_epoch: Some(u32::MAX),
 };
 
 struct Machine {
@@ -216,4 +218,56 @@ fn log_that_has_expired_segments_on_another_host_is_not_altered_on_its_first() {
     assert!(!first_segment.exists());
     machine.runtime = first_runtime;
     assert_eq!(machine.read_state(), DiskState::Unverified);
+}
+
+#[test]
+fn log_stays_intact_if_the_deletion_of_a_segment_is_interrupted() {
+    for was_deleted in [false, true] {
+        let machine = Machine::create();
+        let (mut disk, path) = (machine.open_store(), machine.list_segments().remove(0));
+        // `unlink` fails on a directory, which leaves the marker as a kill within that call does.
+        let contents = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(&path).unwrap();
+        let segment_count = machine.list_segments().len();
+        let marks = Marks {
+            epoch: 1,
+            watermark_ms: 12_000,
+        };
+        disk.store.write_marks(marks).unwrap();
+        drop(disk);
+        assert!(machine.list_segments().len() >= segment_count);
+        fs::remove_dir(&path).unwrap();
+        if !was_deleted {
+            fs::write(&path, contents).unwrap();
+        }
+        let states = [machine.read_state(), machine.read_state()];
+        assert_eq!(states, [DiskState::Intact; 2], "{was_deleted}");
+        assert!(!path.exists());
+    }
+}
+
+#[test]
+fn marker_of_release_0_6_0_supplies_the_recovery_epochs_while_it_is_intact() {
+    type FormerSummary = (u64, u64, u32, Marks, Option<RecoveryEpochs>, u64);
+
+    for state in [DiskState::Intact, DiskState::Unverified] {
+        let machine = Machine::create();
+        Marker::<FormerSummary>::open(Some(machine.runtime.path()), machine.data.path())
+            .unwrap()
+            .update(|recorded_state, summary| {
+                (*recorded_state, summary.4) = (state, Some([0, 1, 2, 0, 0, 0, 0, 0, 0]));
+            })
+            .unwrap();
+        let store = machine.open_store().store;
+        let expected = DiskEvidence {
+            state,
+            confirmed_epoch: None,
+            ..INTACT
+        };
+        assert_eq!(store.get_evidence(), expected);
+        // The disk's epoch is 1.
+        let expected = (state == DiskState::Intact).then_some([0, 1, 1, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(store.get_metadata().recovery_epochs, expected);
+    }
 }

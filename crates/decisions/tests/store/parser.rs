@@ -7,7 +7,8 @@ use std::path::Path;
 
 use nilhaven_crypto::sharing::Nonce;
 use nilhaven_decisions::format::{
-    FrameParser, HEADER_BYTES, Record, decode_frame, decode_header, encode_frame, encode_header,
+    FORMAT_VERSION, FrameParser, HEADER_BYTES, Record, decode_frame, decode_header, encode_frame,
+    encode_header,
 };
 use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
@@ -134,7 +135,7 @@ fn version_2_fixture_is_readable() {
     );
 }
 
-fn write_version_3_contents(store: &mut impl DecisionStore, keys: &[QueryKey]) {
+fn write_fixture_contents(store: &mut impl DecisionStore, keys: &[QueryKey], version: u32) {
     let marks = Marks {
         epoch: 2,
         watermark_ms: 1_799_999_000_000,
@@ -144,17 +145,28 @@ fn write_version_3_contents(store: &mut impl DecisionStore, keys: &[QueryKey]) {
         .append_copy(&create_proposal(3, keys.iter().copied()))
         .unwrap();
     store.append(&create_proposal(3, [keys[1]])).unwrap();
-    store.write_metadata(create_metadata(2)).unwrap();
+    let mut metadata = create_metadata(2);
+    metadata.recovery_epochs = (version >= 4).then_some([1, 2, 0, 0, 0, 0, 0, 0, 300]);
+    store.write_metadata(metadata).unwrap();
 }
 
-/// With `NILHAVEN_UPDATE_FIXTURES` set, this first rewrites the fixture, which is allowed only before its release.
 #[test]
 fn version_3_fixture_is_readable() {
+    assert_fixture_is_readable(3);
+}
+
+#[test]
+fn version_4_fixture_is_readable() {
+    assert_fixture_is_readable(4);
+}
+
+/// With `NILHAVEN_UPDATE_FIXTURES` set, this first rewrites the current version's fixture, which is allowed only before its release.
+fn assert_fixture_is_readable(version: u32) {
     let keys = [
         create_key(1_800_000_000_000, 0),
         create_key(1_800_000_001_000, 3),
     ];
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v3");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/v{version}"));
     let copy_files = |source: &Path, destination: &Path| {
         for name in [FIRST_SEGMENT_NAME, "metadata-1"] {
             let mut bytes = fs::read(source.join(name)).unwrap();
@@ -162,13 +174,17 @@ fn version_3_fixture_is_readable() {
             fs::write(destination.join(name), bytes).unwrap();
         }
     };
-    if std::env::var_os("NILHAVEN_UPDATE_FIXTURES").is_some() {
+    if version == FORMAT_VERSION && std::env::var_os("NILHAVEN_UPDATE_FIXTURES").is_some() {
         let directory = tempfile::tempdir().unwrap();
-        write_version_3_contents(&mut TestStore::open(directory.path(), 4096).store, &keys);
+        write_fixture_contents(
+            &mut TestStore::open(directory.path(), 4096).store,
+            &keys,
+            version,
+        );
         copy_files(directory.path(), &fixture);
     }
     let (directory, mut expected) = (tempfile::tempdir().unwrap(), MemoryStore::default());
-    write_version_3_contents(&mut expected, &keys);
+    write_fixture_contents(&mut expected, &keys, version);
     copy_files(&fixture, directory.path());
     let disk = TestStore::open(directory.path(), 4096);
     assert_stores_equal(&disk.store, &expected, &keys);
@@ -185,7 +201,7 @@ fn version_3_fixture_is_readable() {
 fn unknown_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let mut header = FIXTURE[..HEADER_BYTES - 4].to_vec();
-    header[8] = 4;
+    header[8] = 5;
     header.extend(crc32fast::hash(&header).to_le_bytes());
     fs::write(directory.path().join(FIRST_SEGMENT_NAME), header).unwrap();
     let error = DiskStore::open(directory.path(), DiskOptions::default(), drop)

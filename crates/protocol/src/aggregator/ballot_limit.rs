@@ -5,8 +5,8 @@
 //! correct nodes can also exceed a ballot at the limits.
 
 use crate::message::{
-    AcceptorMessage, CoordinatorMessage, Message, MessageError, PromiseException, RecoveryReply,
-    RecoveryRequest,
+    AcceptorMessage, CoordinatorMessage, EpochClaim, Message, MessageError, PromiseException,
+    RecoveryReply, RecoveryRequest,
 };
 use crate::value::Ballot;
 
@@ -39,7 +39,7 @@ pub(super) fn check_ballot_limits(message: &Message, unix_ms: u64) -> Result<(),
         Message::Acceptor(AcceptorMessage::Prepare(prepare)) => allows_ballot(prepare.ballot),
         Message::Acceptor(AcceptorMessage::Accept(accept)) => allows_ballot(accept.proposal.ballot),
         Message::Acceptor(AcceptorMessage::RecoveryRequest {
-            request: AnnounceEpoch(epoch) | Fence(epoch) | SyncEpoch(epoch, _),
+            request: AnnounceEpoch(epoch) | Fence(epoch) | SyncEpoch(EpochClaim { epoch, .. }, _),
             ..
         }) => allows_epoch(*epoch),
         Message::Acceptor(AcceptorMessage::RecoveryReply { reply, .. }) => match reply {

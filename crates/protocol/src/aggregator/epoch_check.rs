@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
+use super::attestation::save_recoveries;
 use super::position::Position;
 use super::registers::Registers;
 use crate::decision_store::DecisionStore;
@@ -20,8 +21,8 @@ use crate::timing::{MIN_MARGIN, QUERY_LIFETIME};
 const REQUEST_INTERVAL: Micros = MIN_MARGIN;
 /// How long an epoch stays pending after the last message that needs it. It may never reach a quorum.
 const PENDING_TIMEOUT: Micros = 2 * SECOND;
-/// How long the objection of a peer that does not vote is ignored. After a reboot such a peer assumes that
-/// any node may have introduced the epoch on its disk.
+/// How long the objection of a peer that does not vote is ignored. With the log of an earlier release, such a peer
+/// may assume that any node has introduced the epoch on its disk.
 const OBJECTION_DELAY: Micros = SECOND;
 /// The most messages that wait for a check. Beyond it the oldest is dropped, like a frame on a full link.
 const MAX_DEFERRED_MESSAGES: usize = 1_024;
@@ -79,9 +80,9 @@ impl EpochCheck {
             AcceptorMessage::Accept(accept) => (accept.proposal.ballot.epoch, true),
             AcceptorMessage::RecoveryRequest { request, .. } => match *request {
                 Fence(epoch) => (epoch, true),
-                // Writing a later epoch could conceal that the marker is superseded.
+                // A later epoch shows that a recovery was missed, which may be one of the local node.
                 AnnounceEpoch(epoch) => (epoch, epoch.saturating_sub(self.confirmed_epoch) > 1),
-                SyncEpoch(epoch, _) => (epoch, false),
+                SyncEpoch(claim, _) => (claim.epoch, false),
                 _ => (0, false),
             },
             AcceptorMessage::RecoveryReply { .. }
@@ -159,7 +160,11 @@ impl EpochCheck {
             }
         }
         if state.is_voting {
+            let known_epochs = registers.attestor.get_recovery_epochs();
             registers.attestor.merge_recoveries(state.recovery_epochs);
+            if registers.attestor.get_recovery_epochs() != known_epochs {
+                save_recoveries(registers)?;
+            }
         }
 
         // As in a recovery, a peer whose disk may be bad counts only if every peer has replied.

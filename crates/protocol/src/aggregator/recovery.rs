@@ -17,7 +17,7 @@ use nilhaven_manifest::{AggregatorSecrets, Manifest};
 use rand::rngs::StdRng;
 use rand::{Rng as _, RngExt as _};
 
-use super::attestation::Attestor;
+use super::attestation::{Attestor, confirm_marker_epoch, save_recoveries};
 use super::position::Position;
 use super::registers::Registers;
 
@@ -26,8 +26,8 @@ use crate::decision_store::{BucketDigest, DecisionStore, Sequence};
 use crate::log_history::{Restart, RestartId, RestartSource, get_run_id};
 use crate::member::AggregatorAddress;
 use crate::message::{
-    AcceptorMessage, Attestation, NodeBits, Outbox, RecoveryReply, RecoveryRequest, SourceState,
-    list_nodes,
+    AcceptorMessage, Attestation, EpochClaim, NodeBits, Outbox, RecoveryReply, RecoveryRequest,
+    SourceState, list_nodes,
 };
 use crate::query::MAX_FUTURE_MS;
 use crate::time::{MILLISECOND, MedianClocks, Micros, SECOND};
@@ -98,9 +98,10 @@ pub(super) struct Recovery {
     restart: Option<Restart>,
     /// The epoch that the current attempt introduces.
     epoch: u32,
+    /// See [`EpochClaim::marker_epoch`].
+    marker_epoch: Option<u32>,
     usable_epoch: u32,
-    /// Whether to tell the nodes that are no source of `epoch`. Without queries they would keep a lower one,
-    /// and seem superseded.
+    /// Whether to tell the nodes that are no source of `epoch`. They then check it before its first ballot.
     is_announcement_due: bool,
     /// The highest watermark of any source. It is written last, and at least 1, to mark a recovered store.
     watermark_ms: u64,
@@ -129,6 +130,7 @@ impl Recovery {
             clocks: None,
             restart: None,
             epoch: 0,
+            marker_epoch: None,
             usable_epoch: 0,
             is_announcement_due: false,
             watermark_ms: 0,
@@ -301,8 +303,8 @@ impl Recovery {
         };
         match (&mut self.round.request, reply) {
             (Request::SyncEpoch(..), Reply::Synced)
-            | (Request::Confirm | Request::RevokeMarker, Reply::Confirmed) => {}
-            (Request::SyncEpoch(..), Reply::Epoch(_)) => {
+            | (Request::Confirm(_) | Request::RevokeMarker, Reply::Confirmed) => {}
+            (Request::SyncEpoch(..) | Request::Confirm(_), Reply::Epoch(_)) => {
                 self.start_over_after_backoff(now);
                 return Ok(());
             }
@@ -397,7 +399,7 @@ impl Recovery {
         let has_voting_quorum = self.is_quorum(self.find_sources(|_, state| state.is_voting));
         self.find_sources(|aggregator, state| {
             let knows_later_recovery = |other: &SourceState| {
-                other.recovery_epochs[usize::from(aggregator)] > state.epoch
+                other.recovery_epochs[usize::from(aggregator)] > state.confirmed_epoch
                     && (other.is_voting || !(state.is_voting && has_voting_quorum))
             };
             (state.is_voting || state.attestation == Some(Attestation::Marker))
@@ -498,6 +500,10 @@ impl Recovery {
         self.was_disk_attested = Some(self.find_intact_sources() & (1 << local) != 0);
         let selected = selected | 1 << local;
         let superseded = self.find_superseded_sources() & selected;
+        let state = self.sources[&local].state;
+        let has_marker =
+            state.attestation == Some(Attestation::Marker) && superseded & (1 << local) == 0;
+        self.marker_epoch = has_marker.then_some(state.confirmed_epoch);
         self.merge_recoveries(&mut registers.attestor);
         self.sources
             .retain(|aggregator, _| selected & (1 << aggregator) != 0);
@@ -521,11 +527,19 @@ impl Recovery {
             (registers.restart_ages).insert_restart(restart.id, has_markers, now);
         }
         if superseded == 0 {
-            let request = RecoveryRequest::SyncEpoch(self.epoch, self.restart.clone());
-            self.start_round(request, self.get_source_bits(), now);
+            self.start_epoch_sync(now);
         } else {
             self.start_round(RecoveryRequest::RevokeMarker, superseded, now);
         }
+    }
+
+    fn start_epoch_sync(&mut self, now: Micros) {
+        let claim = EpochClaim {
+            epoch: self.epoch,
+            marker_epoch: self.marker_epoch,
+        };
+        let request = RecoveryRequest::SyncEpoch(claim, self.restart.clone());
+        self.start_round(request, self.get_source_bits(), now);
     }
 
     /// Keeps what the nodes that have answered the first round know of each node's recoveries.
@@ -566,18 +580,15 @@ impl Recovery {
         let sources = self.get_source_bits();
         match self.round.request {
             RecoveryRequest::ReadEpoch | RecoveryRequest::AnnounceEpoch(_) => {}
-            RecoveryRequest::RevokeMarker => {
-                let restart = self.restart.clone();
-                self.start_round(
-                    RecoveryRequest::SyncEpoch(self.epoch, restart),
-                    sources,
-                    now,
-                );
-            }
+            RecoveryRequest::RevokeMarker => self.start_epoch_sync(now),
             RecoveryRequest::SyncEpoch(..) => {
-                self.start_round(RecoveryRequest::Confirm, sources, now);
+                // Any other process of this node now gets a higher epoch.
+                if self.marker_epoch.is_some() {
+                    confirm_marker_epoch(registers, self.epoch)?;
+                }
+                self.start_round(RecoveryRequest::Confirm(self.epoch), sources, now);
             }
-            RecoveryRequest::Confirm => {
+            RecoveryRequest::Confirm(_) => {
                 self.usable_epoch = self.usable_epoch.max(self.epoch);
 
                 self.is_announcement_due = true;
@@ -614,6 +625,9 @@ impl Recovery {
                 self.start_over(now);
             }
             RecoveryRequest::ReadWatermark => {
+                registers.attestor.clear_assumptions();
+                // Without a voting quorum, the first round has merged the local assumptions, so they stay.
+                save_recoveries(registers)?;
                 registers.update_metadata(|metadata| {
                     metadata.recovery_epoch = self.epoch;
                     if let Some(restart) = &mut self.restart {
@@ -623,8 +637,7 @@ impl Recovery {
                 })?;
                 registers.raise_watermark(self.watermark_ms.max(1))?;
                 self.final_sequence = Some(registers.last_sequence);
-                // Without a voting quorum, the first round has merged the local assumptions too.
-                registers.attestor.clear_assumptions();
+
                 self.is_announcement_due = true;
             }
         }

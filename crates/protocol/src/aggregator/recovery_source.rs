@@ -4,7 +4,7 @@ use std::io;
 
 use nilhaven_manifest::NodeId;
 
-use super::attestation::revoke_marker;
+use super::attestation::{revoke_marker, save_recoveries};
 use super::registers::Registers;
 use crate::decision_store::{BucketSnapshot, DecisionStore, DiskState};
 use crate::message::{AcceptorMessage, Outbox, RecoveryReply, RecoveryRequest, SourceState};
@@ -47,7 +47,7 @@ pub struct PendingPage {
     pub(super) incarnation: u64,
 }
 
-/// Applies `request`. `requester` is `None` in a handover. The caller holds back [`RecoveryReply::Synced`] until the epoch is on disk.
+/// Applies `request`. `requester` is `None` in a handover. The caller holds back the replies of rounds 2 and 3 until their writes are on disk.
 pub(super) fn answer_request<S: DecisionStore>(
     registers: &mut Registers<S>,
     requester: Option<u8>,
@@ -73,6 +73,7 @@ pub(super) fn answer_request<S: DecisionStore>(
             attestation: registers
                 .attestor
                 .get_attestation(&registers.store, manifest_version),
+            confirmed_epoch: registers.attestor.confirmed_epoch,
             recovery_epochs: registers.attestor.get_recovery_epochs(),
             position: match registers.store.get_evidence().state {
                 DiskState::Altered => registers.store.get_undamaged_position(),
@@ -82,10 +83,12 @@ pub(super) fn answer_request<S: DecisionStore>(
     };
     Ok(Answer::Reply(match request {
         RecoveryRequest::ReadEpoch => read_epoch(registers),
-        RecoveryRequest::SyncEpoch(epoch, restart) => {
+        RecoveryRequest::SyncEpoch(claim, restart) => {
             let attestor = &mut registers.attestor;
-            if requester.is_some_and(|node| attestor.claim_epoch(node, *epoch, request_id)) {
-                registers.raise_epoch(*epoch)?;
+            if requester.is_some_and(|node| attestor.claim_epoch(node, *claim, request_id)) {
+                // First, since an epoch on a disk without this record counts as a recovery of every node.
+                save_recoveries(registers)?;
+                registers.raise_epoch(claim.epoch)?;
                 if let Some(restart) = restart {
                     registers
                         .update_metadata(|metadata| metadata.history.insert_restart(restart))?;
@@ -105,7 +108,14 @@ pub(super) fn answer_request<S: DecisionStore>(
             }
             RecoveryReply::Confirmed
         }
-        RecoveryRequest::Confirm => RecoveryReply::Confirmed,
+        RecoveryRequest::Confirm(epoch) => {
+            if requester.is_some_and(|node| registers.attestor.record_recovery(node, *epoch)) {
+                save_recoveries(registers)?;
+                RecoveryReply::Confirmed
+            } else {
+                read_epoch(registers)
+            }
+        }
         RecoveryRequest::Fence(epoch) => {
             registers.fence(*epoch);
             list_buckets(&registers.store, request)

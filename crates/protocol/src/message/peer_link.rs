@@ -272,6 +272,15 @@ impl std::fmt::Debug for Accept {
     }
 }
 
+/// The epoch that a recovery introduces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochClaim {
+    /// The new epoch.
+    pub epoch: u32,
+    /// The confirmed epoch of the requester's marker, if that attests its disk. The recovery is then recorded in round 3.
+    pub marker_epoch: Option<u32>,
+}
+
 /// A step of recovery, in the order of sending.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryRequest {
@@ -279,9 +288,10 @@ pub enum RecoveryRequest {
     ReadEpoch,
     /// Round 2: sync this epoch, and the restart if there is no voting quorum.
     /// [`RecoveryReply::Epoch`] refuses one in which another process of the sender's node may act.
-    SyncEpoch(u32, Option<Restart>),
-    /// Round 3: show that the acceptor has not restarted since every acceptor finished round 2.
-    Confirm,
+    SyncEpoch(EpochClaim, Option<Restart>),
+    /// Round 3: show that the acceptor has not restarted since every acceptor finished round 2,
+    /// and sync the record of the recovery in this epoch. It is refused like round 2.
+    Confirm(u32),
     /// Round 4: send accepted values. Another committee gets only those whose keys have moved.
     ReadValues {
         /// The buckets to read, ascending.
@@ -291,7 +301,7 @@ pub enum RecoveryRequest {
     },
     /// Round 4, after all values.
     ReadWatermark,
-    /// Before round 2: discard the marker, which is superseded, and stop voting. The new epoch would conceal that.
+    /// Before round 2: discard the marker, which is superseded, and stop voting.
     RevokeMarker,
     /// After round 3 and after the last round, to the nodes that were no source: write this epoch if voting.
     AnnounceEpoch(u32),
@@ -328,7 +338,10 @@ pub struct SourceState {
     pub manifest_version: u32,
     /// With it, an acceptor that does not vote can still be one of a quorum of sources.
     pub attestation: Option<Attestation>,
-    /// A marker or a voting acceptor is superseded if its epoch is below that acceptor's entry here.
+    /// The highest epoch up to which this marker or voting acceptor is known to be its node's latest.
+    /// The disk's epoch may be higher, as after an unfinished recovery.
+    pub confirmed_epoch: u32,
+    /// A marker or a voting acceptor is superseded if its confirmed epoch is below that acceptor's entry here.
     pub recovery_epochs: RecoveryEpochs,
     /// The disk's position, unless it is empty or damaged.
     pub position: Option<LogPosition>,
@@ -458,6 +471,7 @@ impl AcceptorMessage {
             | Self::RecoveryRequest {
                 request:
                     RecoveryRequest::SyncEpoch(..)
+                    | RecoveryRequest::Confirm(_)
                     | RecoveryRequest::Fence(_)
                     | RecoveryRequest::RevokeMarker
                     | RecoveryRequest::AnnounceEpoch(_),
@@ -494,10 +508,10 @@ impl AcceptorMessage {
                 ..
             } => proposals.iter().try_for_each(validate_proposal),
             Self::RecoveryRequest {
-                request: RecoveryRequest::SyncEpoch(epoch, Some(restart)),
+                request: RecoveryRequest::SyncEpoch(claim, Some(restart)),
                 ..
             } => require(
-                restart.id.epoch == *epoch && restart.is_valid(),
+                restart.id.epoch == claim.epoch && restart.is_valid(),
                 "a restart needs the epoch of its request, and distinct sources",
             ),
             Self::RecoveryReply {

@@ -122,6 +122,7 @@ fn each_message_is_permitted_only_between_its_roles() {
                     let is_write = matches!(
                         request,
                         RecoveryRequest::SyncEpoch(..)
+                            | RecoveryRequest::Confirm(_)
                             | RecoveryRequest::Fence(_)
                             | RecoveryRequest::RevokeMarker
                             | RecoveryRequest::AnnounceEpoch(_)

@@ -416,10 +416,13 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
     let requests = [
         RecoveryRequest::ReadEpoch,
         RecoveryRequest::SyncEpoch(
-            2,
+            EpochClaim {
+                epoch: 2,
+                marker_epoch: Some(1),
+            },
             create_metadata().history.list_restarts().first().cloned(),
         ),
-        RecoveryRequest::Confirm,
+        RecoveryRequest::Confirm(2),
         RecoveryRequest::Fence(2),
         RecoveryRequest::ReadValues {
             buckets: vec![1_800_000_000],
@@ -437,6 +440,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
             is_voting: false,
             has_recovered: true,
             attestation: Some(Attestation::Marker),
+            confirmed_epoch: 1,
             recovery_epochs: [1, 2, 0, 0, 0, 0, 0, 0, 0],
             manifest_version: 3,
             position: Some(SYNCED.position),

@@ -184,10 +184,13 @@ impl NodeBackend for Node {
             .lock_node()
             .get_coordinator()
             .get_acceptor_state();
+        let disk_error = self.disk.lock().error.clone();
         if acceptor.is_disk_full {
             reasons.push(FULL_DISK_REASON.to_owned());
-        } else if let Some(error) = &self.disk.lock().error {
+        } else if let Some(error) = disk_error {
             reasons.push(format!("the decision store failed: {error}"));
+            // The store may have been reopened since, and then only the wait has a remedy.
+            reasons.extend(self.describe_recovery_wait());
         } else if let Some(watermark_ms) = acceptor.future_watermark_ms {
             reasons.push(describe_future_watermark(watermark_ms));
         } else if acceptor.is_disk_stalled {

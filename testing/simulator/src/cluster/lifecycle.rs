@@ -257,6 +257,12 @@ impl Cluster {
         self.get_machine(node).disk.restore_snapshot();
     }
 
+    /// The same as [`Self::restore_disk`] with the marker of that time, as from a snapshot of the whole machine.
+    pub fn restore_machine(&mut self, node: NodeId) {
+        self.restore_disk(node);
+        self.get_machine(node).disk.restore_marker();
+    }
+
     /// Has a process on an empty machine take the links of the idle `node` for `duration`. The first process then continues.
     pub fn run_second_process(&mut self, node: NodeId, duration: Micros) {
         self.close_links(node);
@@ -280,10 +286,10 @@ impl Cluster {
         self.start_node(node);
     }
 
-    /// Restarts the process of `node` with the marker that release 0.4.0 would have left.
+    /// Restarts the process of `node` with the disk and the marker that release 0.4.0 would have left.
     pub fn upgrade_node(&mut self, node: NodeId) {
         self.crash_node(node, DiskFault::ProcessKilled);
-        self.get_machine(node).disk.evidence.recovery_epochs = None;
+        self.get_machine(node).disk.remove_recovery_epochs();
         self.start_node(node);
     }
 

@@ -1,6 +1,6 @@
 //! Recoveries from attested sources while other nodes are missing.
 
-use nilhaven_simulator::DiskFault::{Moved, ProcessKilled, Replaced, UnsyncedLost};
+use nilhaven_simulator::DiskFault::{Moved, ProcessKilled, Replaced, UnsyncedLost, WritesFailed};
 
 use crate::*;
 
@@ -189,8 +189,7 @@ fn node_with_a_marker_recovers_while_two_peers_are_stalled_or_paused() {
 }
 
 #[test]
-#[should_panic(expected = "an intact marker does not count")]
-fn known_issue_a_node_that_was_down_during_a_restart_and_a_reboot_needs_an_attestation() {
+fn node_that_was_down_during_a_restart_and_a_reboot_needs_no_attestation() {
     let mut cluster = start_cluster(1, 3600);
     kill_nodes(&mut cluster, &A[3..]);
     cluster.restart_node(A[2], ProcessKilled);
@@ -204,4 +203,95 @@ fn known_issue_a_node_that_was_down_during_a_restart_and_a_reboot_needs_an_attes
     cluster.start_node(A[4]);
     cluster.run_for(5 * ATTESTED_RECOVERY_TIME);
     assert!(cluster.is_voting(A[4]), "an intact marker does not count");
+}
+
+#[test]
+fn recovery_that_fails_in_any_round_keeps_the_marker() {
+    use RecoveryRequest::{Confirm, Fence, ReadWatermark, SyncEpoch};
+
+    let rounds: [fn(&RecoveryRequest) -> bool; 4] = [
+        |request| matches!(request, SyncEpoch(..)),
+        |request| matches!(request, Confirm(_)),
+        |request| matches!(request, Fence(_)),
+        |request| matches!(request, ReadWatermark),
+    ];
+    for is_last_round in rounds {
+        let mut cluster = start_cluster(1, 3600);
+        let request = create_request(&cluster, 0);
+        run_ballot_on(&mut cluster, A[0], request, &[A[0], A[3], A[4]]);
+        kill_nodes(&mut cluster, &A[3..]);
+        for _ in 0..3 {
+            cluster.restart_node(A[0], WritesFailed);
+            cluster.drop_held_frames();
+            // The peers serve the round, and a0 does not.
+            cluster.hold_frames(move |frame| {
+                frame.receiver == A[0] && get_recovery_request(frame).is_some_and(is_last_round)
+            });
+            cluster.run_for(ATTESTED_RECOVERY_TIME);
+            assert!(!cluster.is_voting(A[0]));
+        }
+        cluster.restart_node(A[0], WritesFailed);
+        cluster.hold_frames(|_| false);
+        cluster.run_for(ATTESTED_RECOVERY_TIME);
+        assert_voting(&cluster, &A[..3]);
+        run_ballot_on(&mut cluster, A[1], request, &A[..3]);
+        assert_quorums(&cluster, request, 2);
+    }
+}
+
+#[test]
+fn marker_does_not_count_if_a_replacement_has_taken_the_epoch_that_it_synced_alone() {
+    let mut cluster = start_cluster(1, 3600);
+    cluster.hold_frames(|frame| {
+        frame.receiver != A[0]
+            && matches!(
+                get_recovery_request(frame),
+                Some(RecoveryRequest::SyncEpoch(..))
+            )
+    });
+    cluster.restart_node(A[0], ProcessKilled);
+    cluster.run_for(RECOVERY_TIME);
+    let synced_epoch = cluster.get_marks(A[0]).unwrap().epoch;
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    let request = vote_on_second_machine(&mut cluster);
+    assert_eq!(cluster.get_marks(A[3]).unwrap().epoch, synced_epoch);
+    kill_nodes(&mut cluster, &A[1..3]);
+    cluster.start_node(A[0]);
+    assert_a0_waits(&mut cluster, request);
+}
+
+#[test]
+fn marker_from_a_snapshot_of_the_machine_does_not_count_after_a_later_recovery() {
+    let mut cluster = start_cluster(1, 3600);
+    cluster.back_up_disk(A[0]);
+    cluster.restart_node(A[0], ProcessKilled);
+    cluster.run_for(RECOVERY_TIME);
+    let request = create_request(&cluster, 0);
+    run_ballot_on(&mut cluster, A[0], request, &A[..3]);
+    cluster.restore_machine(A[0]);
+    kill_nodes(&mut cluster, &A[1..3]);
+    cluster.start_node(A[0]);
+    assert_a0_waits(&mut cluster, request);
+}
+
+#[test]
+fn recovery_with_a_marker_waits_until_its_sources_have_synced_the_record() {
+    let mut cluster = start_cluster(1, 3600);
+    cluster.hold_frames(|frame| {
+        matches!(
+            get_recovery_request(frame),
+            Some(RecoveryRequest::Confirm(_))
+        )
+    });
+    cluster.restart_node(A[0], ProcessKilled);
+    cluster.run_for(RECOVERY_TIME);
+    for (is_stalled, is_voting) in [(true, false), (false, true)] {
+        for &node in &A[1..] {
+            cluster.set_disk_stalled(node, is_stalled);
+        }
+        cluster.hold_frames(|_| false);
+        cluster.run_for(3 * RECOVERY_TIME);
+        assert_eq!(cluster.is_voting(A[0]), is_voting);
+    }
 }

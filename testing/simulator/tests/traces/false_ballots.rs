@@ -1,7 +1,7 @@
 //! One aggregator sends false epochs, rounds, watermarks or promises.
 
 use nilhaven_protocol::message::{
-    CoordinatorMessage, Prepare, PrepareKind, PromiseException, RecoveryReply,
+    CoordinatorMessage, EpochClaim, Prepare, PrepareKind, PromiseException, RecoveryReply,
 };
 use nilhaven_protocol::value::Ballot;
 use nilhaven_simulator::DiskFault;
@@ -76,7 +76,13 @@ fn the_highest_ballots_do_not_stop_the_committee() {
                     keys: vec![create_request(&cluster, 0).key],
                     background_count: 0,
                 }),
-                wrap_request(RecoveryRequest::SyncEpoch(ballot.epoch, None)),
+                wrap_request(RecoveryRequest::SyncEpoch(
+                    EpochClaim {
+                        epoch: ballot.epoch,
+                        marker_epoch: None,
+                    },
+                    None,
+                )),
                 wrap_request(RecoveryRequest::Fence(ballot.epoch)),
             ];
             println!("{:?}", messages[message_index]);

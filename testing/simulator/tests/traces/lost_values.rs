@@ -349,7 +349,12 @@ fn earlier_ids_expire_after_a_majority_restarts_on_earlier_machines() {
 fn earlier_ids_expire_after_a_replacement_during_the_recovery_of_another() {
     let mut cluster = start_system(1);
     let request = decide_request_without_a2(&mut cluster);
-    cluster.hold_frames(|frame| get_recovery_request(frame) == Some(&RecoveryRequest::Confirm));
+    cluster.hold_frames(|frame| {
+        matches!(
+            get_recovery_request(frame),
+            Some(RecoveryRequest::Confirm(_))
+        )
+    });
     restart_together(&mut cluster, &A[..1], Replaced);
     cluster.run_for(RECOVERY_TIME);
     restart_together(&mut cluster, &A[1..2], Replaced);

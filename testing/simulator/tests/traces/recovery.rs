@@ -323,7 +323,12 @@ fn is_new_epoch_used(mut cluster: Cluster, is_held: fn(&Frame) -> bool) -> bool 
 #[test]
 fn an_epoch_is_used_only_after_every_source_has_synced_it_and_confirmed() {
     assert!(is_new_epoch_used(start_cluster(1, 3600), |_| false));
-    let is_confirm = |frame: &Frame| get_recovery_request(frame) == Some(&RecoveryRequest::Confirm);
+    let is_confirm = |frame: &Frame| {
+        matches!(
+            get_recovery_request(frame),
+            Some(RecoveryRequest::Confirm(_))
+        )
+    };
     assert!(!is_new_epoch_used(start_cluster(1, 3600), is_confirm));
     let mut cluster = start_cluster(1, 3600);
     for &node in &A[2..] {

@@ -5,9 +5,10 @@ use nilhaven_manifest::MemberId;
 use nilhaven_manifest::testing::generate_consortium;
 
 use super::*;
+use crate::aggregator::attestation::Attestor;
 use crate::consortium::{Consortium, Version};
 use crate::decision_store::MemoryStore;
-use crate::message::{Message, Prepare, PrepareKind, PromiseException};
+use crate::message::{EpochClaim, Message, Prepare, PrepareKind, PromiseException};
 use crate::query::{Fingerprint, QueryKey};
 use crate::value::{Ballot, Basis, Entry, Proposal};
 
@@ -390,7 +391,15 @@ fn source_refuses_an_epoch_that_another_process_of_the_node_may_enter() {
             )
         })
     };
-    let sync_epoch = |epoch| RecoveryRequest::SyncEpoch(epoch, None);
+    let sync_epoch = |epoch| {
+        RecoveryRequest::SyncEpoch(
+            EpochClaim {
+                epoch,
+                marker_epoch: None,
+            },
+            None,
+        )
+    };
     assert!(is_synced(1, 100, sync_epoch(7)));
     assert!(is_synced(1, 100, sync_epoch(7)), "a retransmission");
     assert!(!is_synced(1, 101, sync_epoch(7)), "another recovery");
@@ -400,6 +409,27 @@ fn source_refuses_an_epoch_that_another_process_of_the_node_may_enter() {
         "a voting process has read 7"
     );
     assert!(is_synced(2, 104, sync_epoch(8)));
+}
+
+#[test]
+fn source_records_a_recovery_with_a_marker_only_in_round_3() {
+    let mut attestor = Attestor::new(&MemoryStore::default());
+    let create_claim = |epoch, marker_epoch| EpochClaim {
+        epoch,
+        marker_epoch,
+    };
+    assert!(attestor.claim_epoch(1, create_claim(3, None), 100));
+    assert_eq!(attestor.get_recovery_epochs()[1], 3);
+    assert!(
+        !attestor.claim_epoch(1, create_claim(4, Some(2)), 101),
+        "a superseded marker"
+    );
+    assert!(attestor.claim_epoch(1, create_claim(4, Some(3)), 102));
+    assert!(attestor.claim_epoch(1, create_claim(5, Some(3)), 103));
+    assert!(!attestor.record_recovery(1, 4), "an earlier claim");
+    assert_eq!(attestor.get_recovery_epochs()[1], 3);
+    assert!(attestor.record_recovery(1, 5));
+    assert_eq!(attestor.get_recovery_epochs()[1], 5);
 }
 
 #[test]
