@@ -239,6 +239,11 @@ impl Manifest {
         u8::try_from(counts.min().unwrap_or(0)).unwrap_or(u8::MAX)
     }
 
+    /// Returns the number of committees in the last routing entry, which share each member's OPRF rates and budgets.
+    pub fn count_routed_committees(&self) -> u8 {
+        self.get_committee_count_at(u64::MAX)
+    }
+
     /// Returns the number of committees that query IDs with `timestamp_ms` are spread over.
     pub fn get_committee_count_at(&self, timestamp_ms: u64) -> u8 {
         self.routing

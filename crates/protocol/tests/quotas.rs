@@ -119,6 +119,28 @@ fn an_added_committee_takes_its_share_of_the_rate_only_from_its_start() {
 }
 
 #[test]
+fn a_committee_has_a_share_of_the_oprf_rate_only_once_it_is_routed() {
+    let mut manifest = create_consortium(2).manifest;
+    for (routed_count, expected) in [(1, [1000, 0, 1000, 4]), (2, [500; 4])] {
+        manifest.routing[0].committee_count = routed_count;
+        let consortium = Consortium::new(manifest.clone());
+        let count_elements = |(committee, element_count)| {
+            let (mut quotas, request) = (
+                Quotas::new(committee),
+                create_request(Allowance::Live, element_count, false),
+            );
+            let grants = (0..2000)
+                .filter(|_| quotas.try_charge_evaluation(&consortium, MEMBER, &request, 0));
+            element_count * grants.count()
+        };
+        assert_eq!(
+            [(0, 10), (1, 10), (0, 1), (1, 1)].map(count_elements),
+            expected
+        );
+    }
+}
+
+#[test]
 fn accounts_are_separate_and_a_large_request_is_paid_off_over_time() {
     let (consortium, mut quotas) = (create_consortium(1), Quotas::default());
     for (member, resource, unit_count, now, is_granted) in [

@@ -34,11 +34,20 @@ const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Opens the local organization's secrets in one version; `None` if the version does not name it.
 type SecretsOpener<S> = dyn Fn(&Manifest) -> anyhow::Result<Option<S>> + Send + Sync;
 
+/// A version that is not in use, because the manifest directory has failed.
+struct RejectedWrite {
+    file: Bytes,
+    version: u32,
+    cause: String,
+}
+
 /// The manifest versions of a node whose organization's secrets have type `S`.
 pub struct Manifests<S> {
     writer: Mutex<ManifestWriter>,
     /// Whether a task repeats a failed write.
     is_retrying: AtomicBool,
+    /// The next version, while that cannot be stored.
+    rejected_write: Mutex<Option<RejectedWrite>>,
     open_secrets: Box<SecretsOpener<S>>,
     /// The signed file of each version, from version 1.
     files: Mutex<Vec<Arc<VersionFile>>>,
@@ -79,6 +88,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         let manifests = Arc::new(Self {
             writer: Mutex::new(ManifestWriter::new(directory)),
             is_retrying: AtomicBool::new(false),
+            rejected_write: Mutex::default(),
             open_secrets: Box::new(open_secrets),
             files: Mutex::new(
                 chain
@@ -158,6 +168,16 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         Arc::clone(self.files.lock().last().expect("a chain is never empty"))
     }
 
+    /// Returns why an aggregator node does not use the next version, if it has received that.
+    pub fn describe_unsaved_version(&self) -> Option<String> {
+        let rejected = self.rejected_write.lock();
+        let RejectedWrite { version, cause, .. } = rejected.as_ref()?;
+        Some(format!(
+            "manifest version {version} cannot be stored in manifest_dir, so this node stays on version {} and repeats the write: {cause}",
+            version - 1
+        ))
+    }
+
     /// Returns a status with the fields that both node types fill alike.
     pub fn create_status(
         &self,
@@ -185,7 +205,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
     }
 
     /// Verifies `file` against the chain, stores it durably and starts to use it. A member node
-    /// uses it even if that write fails, and repeats the write.
+    /// uses it even if that write fails. Either node repeats the write.
     pub async fn install(self: &Arc<Self>, file: Bytes) -> Result<ManifestReceipt, ManifestError> {
         self.run_installation(move |manifests| manifests.install_blocking(&file))
             .await
@@ -224,16 +244,29 @@ impl<S: Send + Sync + 'static> Manifests<S> {
     async fn retry_writes(self: Arc<Self>) {
         loop {
             tokio::time::sleep(SAVE_RETRY_INTERVAL).await;
+            let permit = self.installation.clone().acquire_owned().await;
             let manifests = self.clone();
             let task = tokio::task::spawn_blocking(move || {
-                // Under the lock, so that the failure of a later version starts another task.
-                let mut writer = manifests.writer.lock();
-                let is_saved = writer.save_versions().is_ok();
+                // With the permit, so that the failure of a later version starts another task.
+                let _permit = permit;
+                let is_saved = manifests.repeat_writes();
                 manifests.is_retrying.store(!is_saved, Ordering::Relaxed);
                 is_saved
             });
             if task.await.unwrap_or(true) {
                 return;
+            }
+        }
+    }
+
+    /// Returns whether every received version is now stored.
+    fn repeat_writes(&self) -> bool {
+        let file = (self.rejected_write.lock().as_ref()).map(|rejected| rejected.file.clone());
+        match file.map(|file| self.install_blocking(&file)) {
+            Some(Err(ManifestError::NotSaved(_))) => false,
+            _ => {
+                *self.rejected_write.lock() = None;
+                self.writer.lock().save_versions().is_ok()
             }
         }
     }
@@ -250,7 +283,16 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         }
         let convert_error = |error| match error {
             ConfigError::Io { .. } => {
-                ManifestError::NotSaved(format!("{:#}", anyhow::Error::new(error)))
+                let cause = format!("{:#}", anyhow::Error::new(error));
+                if version > self.latest_version.load(Ordering::Relaxed) {
+                    let (file, cause) = (Bytes::copy_from_slice(file), cause.clone());
+                    *self.rejected_write.lock() = Some(RejectedWrite {
+                        file,
+                        version,
+                        cause,
+                    });
+                }
+                ManifestError::NotSaved(cause)
             }
             _ => reject(error.into()),
         };
@@ -273,6 +315,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         }
         let installed = version > latest_version;
         if installed {
+            *self.rejected_write.lock() = None;
             self.files.lock().push(VersionFile::new(&signed).into());
             self.latest_version.store(version, Ordering::Relaxed);
             self.relay.lock().handle_installation();
@@ -415,6 +458,38 @@ mod tests {
         }
         let later = read_monotonic() + 60 * SECOND;
         assert!(running.get_versions().get_current(1, later).is_none());
+    }
+
+    #[tokio::test]
+    async fn an_aggregator_names_a_version_that_it_cannot_store_and_installs_it_later() {
+        let parent = tempfile::tempdir().unwrap();
+        let [path, moved_path] = ["manifests", "moved"].map(|name| parent.path().join(name));
+        let consortium = generate_consortium(4, 3, 2, 2, &mut rand::rng());
+        let genesis = consortium.sign_manifest(consortium.manifest.clone());
+        ManifestDirectory::open(&path)
+            .unwrap()
+            .install(&genesis)
+            .unwrap();
+        let manifests = Manifests::load(&path, None, |_| Ok(Some(()))).unwrap();
+        let mut versions = manifests.subscribe();
+
+        std::fs::rename(&path, &moved_path).unwrap();
+        let file = consortium
+            .sign_manifest(consortium.manifest.draft_successor())
+            .to_bytes();
+        let result = manifests.install(file.into()).await;
+        assert!(matches!(result, Err(ManifestError::NotSaved(_))));
+        assert_eq!(manifests.get_versions().get_newest().manifest.version, 1);
+        let reason = manifests.describe_unsaved_version().unwrap();
+        assert!(
+            reason.contains("version 2 cannot be stored") && reason.contains("No such file"),
+            "{reason}"
+        );
+
+        std::fs::rename(&moved_path, &path).unwrap();
+        versions.changed().await.unwrap();
+        assert_eq!(manifests.get_versions().get_newest().manifest.version, 2);
+        assert_eq!(manifests.describe_unsaved_version(), None);
     }
 
     /// A start's time is linear in the length of the chain.

@@ -91,7 +91,7 @@ impl Budgets {
             Allowance::Import => (&mut used.import, budget.import_total),
         };
         // Each of the organization's nodes sees its committee's share of the member's requests.
-        *counter += element_count as f64 * f64::from(consortium.manifest.committee_count());
+        *counter += element_count as f64 * f64::from(consortium.manifest.count_routed_committees());
         (*counter <= limit as f64).then_some(used)
     }
 
@@ -114,8 +114,8 @@ impl Budgets {
     ) -> Option<(BudgetUse, OprfBudget)> {
         let entry = &consortium.manifest.members[consortium.get_member_index(member)?];
         let mut budget = entry.declaration.compute_oprf_budget();
-        // Every committee's node gets all canaries, and the declared budget holds those of one.
-        let added_count = u64::from(consortium.manifest.committee_count()) - 1;
+        // Every routed committee's node gets all canaries, and the declared budget holds those of one.
+        let added_count = u64::from(consortium.manifest.count_routed_committees()) - 1;
         budget.per_day = budget
             .per_day
             .saturating_add(added_count * CANARIES_PER_DAY);
@@ -160,6 +160,7 @@ mod tests {
         for aggregator in &mut manifest.aggregators {
             aggregator.addresses.resize(4, "localhost:1".to_owned());
         }
+        manifest.routing[0].committee_count = 4;
         let (consortium, mut budgets) = (Consortium::new(manifest), Budgets::default());
         let mut charge = |element_count, now| {
             let used =
@@ -170,6 +171,18 @@ mod tests {
             charge(nilhaven_manifest::MAX_MEMBER_NODES.into(), now);
         }
         charge(2 * 1_000 / 4, 7 * DAY);
+    }
+
+    #[test]
+    fn addresses_of_a_committee_that_is_not_routed_take_no_budget() {
+        let mut manifest = generate_consortium(2, 3, 2, 2, &mut rand::rng()).manifest;
+        for aggregator in &mut manifest.aggregators {
+            aggregator.addresses.resize(2, "localhost:1".to_owned());
+        }
+        let (consortium, mut budgets) = (Consortium::new(manifest), Budgets::default());
+        let counts = [Allowance::Live, Allowance::Import]
+            .map(|allowance| exhaust_budget(&mut budgets, &consortium, allowance, DAY));
+        assert_eq!(counts, [120, 500]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nilhaven_manifest::MemberId;
+use nilhaven_manifest::{CANARIES_PER_DAY, MemberId};
 use serde::Serialize;
 
 use super::budgets::Budgets;
@@ -72,11 +72,23 @@ pub struct Quotas {
     pub(super) budgets: Budgets,
     /// The committee's clock, which decides how many committees share the queries.
     pub unix_ms: u64,
+    /// The number of the node's committee.
+    committee: u8,
 }
 
 impl Quotas {
     /// A member may run this far ahead of its rate.
     const BURST: Micros = SECOND;
+    /// The OPRF rate of a node that no routing entry has yet. It has no share of the quotas, and gets only canaries.
+    const CANARIES_PER_S: u32 = CANARIES_PER_DAY.div_ceil(86_400) as u32;
+
+    /// Returns empty accounts for a node of `committee`.
+    pub fn new(committee: u8) -> Self {
+        Self {
+            committee,
+            ..Self::default()
+        }
+    }
 
     /// Charges one query and returns true, or returns false if the rate is used up.
     pub fn try_charge_query(
@@ -146,8 +158,11 @@ impl Quotas {
             return false;
         };
         let quotas = &consortium.manifest.members[member_index].quotas;
+        let is_routed = self.committee < consortium.manifest.count_routed_committees();
         let rate = u64::from(match resource {
             Resource::Queries | Resource::BackgroundQueries => quotas.queries_per_s,
+            Resource::Oprf if !is_routed && unit_count == 1 => Self::CANARIES_PER_S,
+            _ if !is_routed => 0,
             Resource::Oprf | Resource::BackgroundOprf => quotas.oprf_per_s,
             Resource::Import => quotas.import_per_s,
         });
@@ -156,13 +171,14 @@ impl Quotas {
             return false;
         }
         // Each committee sees its share of a member's traffic, and grants that share of the rate.
-        // A committee serves OPRF requests as soon as it has addresses, but queries only once routed.
+        // A committee serves OPRF requests as soon as it has a routing entry, but queries only from its start.
         let committee_count = match resource {
             Resource::Queries | Resource::BackgroundQueries => {
                 consortium.manifest.get_committee_count_at(self.unix_ms)
             }
+            _ if !is_routed => 1,
             Resource::Oprf | Resource::BackgroundOprf | Resource::Import => {
-                consortium.manifest.committee_count()
+                consortium.manifest.count_routed_committees()
             }
         };
         let units = unit_count as u64 * u64::from(committee_count);

@@ -223,6 +223,7 @@ impl NodeBackend for Node {
         {
             reasons.push("the OPRF key share does not match the manifest".to_owned());
         }
+        reasons.extend(self.manifests.describe_unsaved_version());
         let newest = versions.get(versions.get_newest().manifest.version);
         if newest.is_some_and(|version| version.secrets.seeds.is_empty()) {
             reasons.push(

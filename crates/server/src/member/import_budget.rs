@@ -13,14 +13,16 @@ impl Node {
         let declaration = &manifest.get_member(self.member)?.declaration;
         let budget = u128::from(declaration.compute_oprf_budget().import_total);
         let compute_remainder = |aggregator| {
-            let remaining_percents = (0..manifest.committee_count()).map(|committee| {
+            let remaining_percents = (0..manifest.count_routed_committees()).map(|committee| {
                 let used = state.get_budget_use(AggregatorAddress {
                     committee,
                     aggregator,
                 });
                 100u128.saturating_sub(used.map_or(0, |used| used.import.into()))
             });
-            budget * remaining_percents.sum::<u128>() / 100 / u128::from(manifest.committee_count())
+            budget * remaining_percents.sum::<u128>()
+                / 100
+                / u128::from(manifest.count_routed_committees())
         };
         let remainders = (0..manifest.aggregators.len() as u8).map(compute_remainder);
         let count = count_evaluable_identifiers(remainders.collect(), manifest.threshold().into())?;
@@ -36,7 +38,7 @@ impl Node {
         };
         let budget = entry.declaration.compute_oprf_budget().import_total;
         // A request has a check element, and each committee has an equal share of the budget.
-        let cost = (identifier_count + 1) * usize::from(manifest.committee_count());
+        let cost = (identifier_count + 1) * usize::from(manifest.count_routed_committees());
         let cost_percent = 100.0 * cost as f64 / budget as f64;
         // The reported percentage is rounded down.
         !self.has_budget_quorum(|used| f64::from(used.import) + 1.0 + cost_percent <= 100.0)
@@ -48,7 +50,7 @@ impl Node {
         let state = self.driver.lock_node();
         let manifest = &state.get_versions().get_newest().manifest;
         let has_budget = |&aggregator: &u8| {
-            (0..manifest.committee_count()).any(|committee| {
+            (0..manifest.count_routed_committees()).any(|committee| {
                 (state.get_budget_use(AggregatorAddress {
                     committee,
                     aggregator,

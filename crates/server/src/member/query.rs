@@ -37,7 +37,7 @@ impl Node {
             Allowance::Live | Allowance::Background => entry.quotas.oprf_per_s,
             Allowance::Import => entry.quotas.import_per_s,
         });
-        let rate = quota as usize / usize::from(manifest.committee_count());
+        let rate = quota as usize / usize::from(manifest.count_routed_committees());
         let tokenize_chunk = |chunk| self.tokenize_chunk(chunk, allowance);
         (self.chunk_scheduler)
             .tokenize_chunks(&identifiers, rate, tokenize_chunk)

@@ -434,3 +434,32 @@ fn a_sibling_replaces_a_holder_node_whose_reply_is_late() {
         assert_eq!(cluster.check_history(), Ok(()));
     }
 }
+
+#[test]
+fn an_added_committee_gets_oprf_requests_only_once_it_has_its_routing_entry() {
+    let scenario = Scenario {
+        mode: Mode::System,
+        aggregator_count: 3,
+        committee_count: 2,
+        retention_s: 3600,
+    };
+    let mut cluster = Cluster::new(scenario, 1);
+    let is_asked = |cluster: &mut Cluster| {
+        cluster.run_for(8 * SECOND);
+        for serial in 0..16 {
+            cluster.submit_request(create_request(cluster, serial), serial as u8 % 2);
+        }
+        let link = cluster.run_until_frame(SECOND, |frame| {
+            // A canary has one element.
+            B.contains(&frame.receiver)
+                && matches!(&frame.message, Message::Member(MemberMessage::Evaluate(request)) if request.elements.len() > 1)
+        });
+        link.is_some()
+    };
+    assert!(!is_asked(&mut cluster));
+    let nodes = cluster.list_nodes().into_iter();
+    (nodes.filter(|node| !B.contains(node))).for_each(|node| cluster.install_manifest(node, 2));
+    assert!(!is_asked(&mut cluster));
+    (B[..3].iter()).for_each(|&node| cluster.install_manifest(node, 2));
+    assert!(is_asked(&mut cluster));
+}
