@@ -14,7 +14,7 @@ use crate::clock::read_monotonic;
 /// The wait before the store is reopened after a disk error.
 const REOPEN_DELAY: Duration = Duration::from_secs(2);
 
-/// After this many failures in a row, blocks that stay unreadable count as corrupt, and peers supply their values.
+/// After this many failures in a row, blocks that stay unreadable count as corrupt, if peers can supply their values.
 const MAX_TRANSIENT_FAILURES: u32 = 3;
 
 /// The state of the decision store.
@@ -35,12 +35,14 @@ impl Node {
     pub fn open_store(self: &Arc<Self>, delay: Duration) {
         let node = Arc::clone(self);
         let mut disk = self.disk.lock();
-        let options = DiskOptions {
-            skips_unreadable_blocks: disk.failure_count >= MAX_TRANSIENT_FAILURES,
-            ..DiskOptions::default()
-        };
+        let is_lasting = disk.failure_count >= MAX_TRANSIENT_FAILURES;
         let task = tokio::spawn(async move {
             tokio::time::sleep(delay).await;
+            let options = DiskOptions {
+                skips_unreadable_blocks: is_lasting
+                    && can_restore_log(&node.list_peer_states(), node.position.get_threshold()),
+                ..DiskOptions::default()
+            };
             // The sync thread must not lock the state machine, which joins that thread when it drops the store.
             let (sender, mut sync_results) = tokio::sync::mpsc::unbounded_channel();
             let directory = node.decision_directory.clone();
@@ -81,6 +83,15 @@ impl Node {
         disk.sync_task = Some(task.abort_handle());
     }
 
+    /// Returns whether each peer votes, or `None` for one that is unreachable.
+    fn list_peer_states(&self) -> Vec<Option<bool>> {
+        let (state, now) = (self.driver.lock_node(), read_monotonic());
+        (0..self.position.aggregator_count)
+            .filter(|&aggregator| aggregator != self.position.aggregator)
+            .map(|aggregator| Some(state.get_coordinator().get_peer_health(aggregator, now)?.1))
+            .collect()
+    }
+
     pub fn handle_store_failure(self: &Arc<Self>, error: &io::Error) {
         tracing::error!(%error, directory = %self.decision_directory.display(), "the decision store failed; not voting");
         metrics::counter!(DISK_ERRORS_METRIC).increment(1);
@@ -96,4 +107,25 @@ impl Node {
     }
 }
 
+/// Returns whether a recovery needs no attestation of the local disk. Otherwise skipping blocks gains nothing,
+/// and would make the log count as damaged even after the errors have ended.
+fn can_restore_log(peer_states: &[Option<bool>], threshold: usize) -> bool {
+    let voting_peers = peer_states.iter().filter(|&&state| state == Some(true));
+    !peer_states.contains(&None) || voting_peers.count() >= threshold
+}
+
 pub const DISK_ERRORS_METRIC: &str = "nilhaven_acceptor_disk_errors_total";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unreadable_blocks_are_skipped_only_if_peers_can_restore_them() {
+        let [voting, recovering] = [true, false].map(Some);
+        assert!(can_restore_log(&[recovering, recovering], 2));
+        assert!(can_restore_log(&[voting, voting, voting, None], 3));
+        assert!(!can_restore_log(&[voting, None], 2));
+        assert!(!can_restore_log(&[voting, voting, recovering, None], 3));
+    }
+}
