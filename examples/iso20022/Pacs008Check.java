@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
@@ -31,9 +33,23 @@ import org.xml.sax.SAXException;
  * <p>Arguments: FILE [RECEIVED_AT]. It reads NILHAVEN_URL, NILHAVEN_TOKEN_FILE and, if set, NILHAVEN_CA_FILE.
  */
 public final class Pacs008Check {
-    private static final String NAMESPACE_PREFIX = "urn:iso:std:iso:20022:tech:xsd:pacs.008.";
+    private static final int MAX_QUERY_IDENTIFIERS = 8;
     /** Keeps a bulk message from exceeding the burst of the member's quota. */
     private static final int MAX_CONCURRENT_QUERIES = 16;
+
+    private static final Map<String, IdentifierType> ACCOUNT_TYPES = Map.of(
+            "GBDSC", IdentifierType.UK_ACCOUNT, "USABA", IdentifierType.US_ACCOUNT,
+            "AUBSB", IdentifierType.AU_ACCOUNT, "INFSC", IdentifierType.IN_ACCOUNT);
+    private static final Map<String, IdentifierType> PROXY_TYPES = Map.of(
+            "TELE", IdentifierType.PHONE, "MBNO", IdentifierType.PHONE,
+            "EMAL", IdentifierType.EMAIL, "LEIC", IdentifierType.LEI);
+
+    /** An element that identifies the creditor. It has no identifier if its kind is not supported. */
+    private record Source(String name, Optional<Identifier> identifier) {
+        Source(String name, IdentifierType type, String value) {
+            this(name, Optional.of(new Identifier(type, value)));
+        }
+    }
 
     private Pacs008Check() {
     }
@@ -67,7 +83,7 @@ public final class Pacs008Check {
                     System.out.println(lines.remove(0).join());
                 }
                 String paymentId = createPaymentId(message, transactions.get(index), index);
-                lines.add(checkCreditor(client, transactions.get(index), paymentId, receivedAt)
+                lines.add(checkCreditor(client, listSources(message, transactions.get(index)), paymentId, receivedAt)
                         .thenApply(result -> paymentId + ": " + result));
             }
             lines.forEach(line -> System.out.println(line.join()));
@@ -88,58 +104,111 @@ public final class Pacs008Check {
     }
 
     private static CompletableFuture<String> checkCreditor(
-            NilhavenClient client, Element transaction, String paymentId, Instant receivedAt) {
-        Optional<Identifier> account =
-                findText(transaction, "CdtrAcct/Id").isPresent() ? findAccount(transaction) : findProxy(transaction);
-        List<Identifier> identifiers = Stream.of(
-                        account,
-                        findProxy(transaction),
-                        findIdentifier(transaction, "Cdtr/CtctDtls/EmailAdr", IdentifierType.EMAIL),
-                        findIdentifier(transaction, "Cdtr/CtctDtls/MobNb", IdentifierType.PHONE),
-                        findIdentifier(transaction, "Cdtr/CtctDtls/PhneNb", IdentifierType.PHONE))
-                .flatMap(Optional::stream)
+            NilhavenClient client, List<Source> sources, String paymentId, Instant receivedAt) {
+        List<Identifier> identifiers = sources.stream()
+                .flatMap(source -> source.identifier().stream())
                 .distinct()
+                .limit(MAX_QUERY_IDENTIFIERS)
                 .toList();
         if (identifiers.isEmpty()) {
             return CompletableFuture.completedFuture("no verdict: the creditor has no supported identifier");
         }
         Query query = Query.of(identifiers).withPaymentId(paymentId, receivedAt).withSkipInvalid(true);
         return client.queryAsync(query).handle((response, error) ->
-                error == null ? describeResponse(response, account.isPresent()) : "no verdict: " + error.getMessage());
+                error == null ? describeResponse(response, sources, identifiers) : "no verdict: " + error.getMessage());
     }
 
-    private static String describeResponse(QueryResponse response, boolean hasAccount) {
+    private static String describeResponse(QueryResponse response, List<Source> sources, List<Identifier> queried) {
         if (!(response instanceof VerdictResponse verdict)) {
             return "no verdict: " + ((Refusal) response).cause();
         }
-        // A clear email address says nothing about an account that was not queried.
-        boolean isAccountQueried = hasAccount && !(verdict.identifiers().get(0) instanceof SkippedIdentifier);
-        if (verdict.verdict() == Verdict.CLEAR && !isAccountQueried) {
-            return "no verdict: the creditor's account is invalid or not supported";
+        // The identifier that was not checked may be the flagged one.
+        for (Source source : verdict.verdict() == Verdict.CLEAR ? sources : List.<Source>of()) {
+            int index = source.identifier().map(queried::indexOf).orElse(-1);
+            if (index < 0 && source.identifier().isPresent()) {
+                return "no verdict: the creditor has more than " + MAX_QUERY_IDENTIFIERS + " identifiers";
+            }
+            if (index < 0 || verdict.identifiers().get(index) instanceof SkippedIdentifier) {
+                return "no verdict: the creditor's " + source.name() + " is invalid or not supported";
+            }
         }
         return verdict.verdict() + (verdict.isComplete() ? "" : " (incomplete)");
     }
 
-    /** A domestic account number is unique only together with its bank's clearing code. */
-    private static Optional<Identifier> findAccount(Element transaction) {
-        Optional<String> number = findText(transaction, "CdtrAcct/Id/Othr/Id");
-        Optional<String> bankCode = findText(transaction, "CdtrAgt/FinInstnId/ClrSysMmbId/MmbId");
-        if (number.isEmpty() || bankCode.isEmpty()) {
-            return findIdentifier(transaction, "CdtrAcct/Id/IBAN", IdentifierType.IBAN);
+    private static List<Source> listSources(Element message, Element transaction) {
+        String currency = findChildren(transaction, "IntrBkSttlmAmt").stream()
+                .map(amount -> amount.getAttribute("Ccy")).findFirst().orElse("");
+        boolean isPix = currency.equals("BRL");
+        // The RTP network and FedNow do not name the clearing system of a routing number.
+        boolean isAmerican = currency.equals("USD") || findText(message, "GrpHdr/SttlmInf/ClrSys/Cd")
+                .filter(Set.of("TCH", "FDN", "FDW")::contains).isPresent();
+        List<Source> sources = new ArrayList<>();
+        Optional<String> proxy = findText(transaction, "CdtrAcct/Prxy/Id");
+        if (proxy.isEmpty() || findText(transaction, "CdtrAcct/Id").isPresent()) {
+            sources.addAll(listAccounts(transaction, isPix, isAmerican));
         }
-        return findText(transaction, "CdtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Cd")
-                .map(Map.of("GBDSC", IdentifierType.UK_ACCOUNT, "USABA", IdentifierType.US_ACCOUNT)::get)
-                .map(type -> new Identifier(type, bankCode.get() + " " + number.get()));
+        proxy.ifPresent(value -> sources.add(new Source("proxy", findText(transaction, "CdtrAcct/Prxy/Tp/Cd")
+                .map(PROXY_TYPES::get)
+                .or(() -> inferProxyType(value, isPix))
+                .map(type -> new Identifier(type, value)))));
+        for (String party : List.of("Cdtr", "UltmtCdtr")) {
+            BiConsumer<String, IdentifierType> addSource = (path, type) -> findText(transaction, party + "/" + path)
+                    .ifPresent(value -> sources.add(new Source(party + "/" + path, type, value)));
+            addSource.accept("Id/OrgId/LEI", IdentifierType.LEI);
+            addSource.accept("CtctDtls/EmailAdr", IdentifierType.EMAIL);
+            addSource.accept("CtctDtls/MobNb", IdentifierType.PHONE);
+            addSource.accept("CtctDtls/PhneNb", IdentifierType.PHONE);
+            for (String path : List.of("Id/OrgId/Othr/", "Id/PrvtId/Othr/")) {
+                String scheme = findText(transaction, party + "/" + path + "SchmeNm").orElse("");
+                if (scheme.equalsIgnoreCase("LEI")) {
+                    addSource.accept(path + "Id", IdentifierType.LEI);
+                } else if (isPix || scheme.equalsIgnoreCase("CPF") || scheme.equalsIgnoreCase("CNPJ")) {
+                    // This type takes both tax IDs.
+                    addSource.accept(path + "Id", IdentifierType.PIX);
+                }
+            }
+        }
+        return sources;
     }
 
-    private static Optional<Identifier> findProxy(Element transaction) {
-        return findText(transaction, "CdtrAcct/Prxy/Tp/Cd")
-                .map(Map.of("TELE", IdentifierType.PHONE, "EMAL", IdentifierType.EMAIL)::get)
-                .flatMap(type -> findIdentifier(transaction, "CdtrAcct/Prxy/Id", type));
+    /** A domestic account number is unique only together with its bank's clearing code. */
+    private static List<Source> listAccounts(Element transaction, boolean isPix, boolean isAmerican) {
+        String number = findText(transaction, "CdtrAcct/Id/Othr/Id").orElse("");
+        Optional<String> iban = findText(transaction, "CdtrAcct/Id/IBAN")
+                .or(() -> Optional.of(number).filter(text -> text.matches("(?i)[A-Z]{2}[0-9]{2}[A-Z0-9 ]{11,}")));
+        if (iban.isPresent()) {
+            return List.of(new Source("account", IdentifierType.IBAN, iban.get()));
+        }
+        String bankCode = findText(transaction, "CdtrAgt/FinInstnId/ClrSysMmbId/MmbId").orElse("");
+        Optional<String> branch = findText(transaction, "CdtrAcct/Id/Othr/Issr");
+        if (isPix && branch.isPresent()) {
+            String value = bankCode + " " + branch.get() + " " + number;
+            return List.of(new Source("account", IdentifierType.BR_ACCOUNT, value));
+        }
+        IdentifierType type = ACCOUNT_TYPES.get(findText(transaction, "CdtrAgt/FinInstnId/ClrSysMmbId/ClrSysId")
+                .orElse(isAmerican ? "USABA" : ""));
+        if (type == null || number.isEmpty() || bankCode.isEmpty()) {
+            return List.of(new Source("account", Optional.empty()));
+        }
+        Source account = new Source("account", type, bankCode + " " + number);
+        if (!number.startsWith(bankCode) || number.length() < bankCode.length() + 4) {
+            return List.of(account);
+        }
+        // Some senders put the bank code in front. Only a US account number is long enough to start like it by chance.
+        String shortNumber = number.substring(bankCode.length()).replaceFirst("^[ /-]+", "");
+        Source shortAccount = new Source("account", type, bankCode + " " + shortNumber);
+        boolean hasTwoReadings = type.equals(IdentifierType.US_ACCOUNT) && number.matches("[0-9]{1,17}");
+        return hasTwoReadings ? List.of(account, shortAccount) : List.of(shortAccount);
     }
 
-    private static Optional<Identifier> findIdentifier(Element parent, String path, IdentifierType type) {
-        return findText(parent, path).map(value -> new Identifier(type, value));
+    private static Optional<IdentifierType> inferProxyType(String value, boolean isPix) {
+        if (isPix || value.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
+            return Optional.of(IdentifierType.PIX);
+        }
+        if (value.contains("@")) {
+            return Optional.of(value.matches(".*@[^.]*|.*\\.ifsc\\.npci") ? IdentifierType.UPI : IdentifierType.EMAIL);
+        }
+        return Optional.of(IdentifierType.PHONE).filter(type -> value.startsWith("+"));
     }
 
     private static Optional<String> findText(Element parent, String path) {
@@ -168,9 +237,11 @@ public final class Pacs008Check {
         var messages = factory.newDocumentBuilder()
                 .parse(file.toFile())
                 .getElementsByTagNameNS("*", "FIToFICstmrCdtTrf");
-        if (messages.getLength() != 1
-                || !String.valueOf(messages.item(0).getNamespaceURI()).startsWith(NAMESPACE_PREFIX)) {
-            throw new IllegalArgumentException(file + " does not contain exactly one pacs.008 message");
+        String namespace = messages.getLength() == 1 ? messages.item(0).getNamespaceURI() : "";
+        // Clearing systems have their own namespaces.
+        if (!String.valueOf(namespace).contains("pacs.008")) {
+            throw new IllegalArgumentException(file + " does not contain exactly one pacs.008 message"
+                    + (messages.getLength() == 1 ? ", since its namespace is " + namespace : ""));
         }
         return (Element) messages.item(0);
     }

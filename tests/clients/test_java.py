@@ -26,11 +26,15 @@ def test_unit_tests_pass(java_command):
 @pytest.fixture(scope="module")
 def run_example(java_command, members, tmp_path_factory):
     urls = [",".join(node["url"] for node in member["nodes"]) for member in members]
-    # The second creditor, the first debtor, and a phone number that the message lacks.
+    # The second creditor, the first debtor, and identifiers that the message lacks.
     flagged = [
         Identifier("iban", "GB82 WEST 1234 5698 7654 32"),
         Identifier("iban", "NL91ABNA0417164300"),
         Identifier("phone", "020 7946 0123", "GB"),
+        Identifier("lei", "506700GE1G29325QX363"),
+        Identifier("upi", "payee.17@okbank"),
+        Identifier("au_account", "062000 48120937"),
+        Identifier("us_account", "110000000 7730419"),
     ]
     with Client(urls[0], members[0]["api_token"]) as client:
         client.save_report(Report("pacs", flagged, "mule_account", datetime.now(UTC), level=2))
@@ -74,9 +78,40 @@ def test_the_example_reads_envelopes_and_proxies_and_clears_no_invalid_account(r
 def test_a_clear_proxy_does_not_clear_an_unsupported_account(run_example):
     account = "<Id><Othr><Id>48120937</Id></Othr></Id>"
     proxy = "<Prxy><Tp><Cd>TELE</Cd></Tp><Id>+44-2079460124</Id></Prxy>"
-    message = MESSAGE.replace("USABA", "AUBSB").replace(account, account + proxy)
+    message = MESSAGE.replace("USABA", "CACPA").replace(account, account + proxy)
     unsupported = "no verdict: the creditor's account is invalid or not supported"
     wait_for_results(run_example, message, ["CLEAR", "SUSPICIOUS", unsupported])
+
+
+CONTACT = "<CtctDtls><PhneNb>+44-2079460789</PhneNb></CtctDtls>"
+ACCOUNT = "<Id><Othr><Id>48120937</Id></Othr></Id>"
+LEI = "<Id><OrgId><LEI>506700GE1G29325QX363</LEI></OrgId></Id>"
+CLEARING_SYSTEM = "<ClrSysId><Cd>USABA</Cd></ClrSysId>"
+
+
+@pytest.mark.parametrize(
+    ("replacements", "unchecked_element"),
+    [
+        ({CONTACT: LEI}, None),
+        ({CONTACT + "</Cdtr>": f"</Cdtr><UltmtCdtr>{LEI}</UltmtCdtr>"}, None),
+        ({ACCOUNT: ACCOUNT + "<Prxy><Id>payee.17@okbank</Id></Prxy>"}, None),
+        ({"USABA": "AUBSB", "021000021": "062000", "xsd:pacs": "xsd:sct:pacs"}, None),
+        ({CLEARING_SYSTEM: "", "021000021": "110000000", "48120937": "7730419"}, None),
+        ({"021000021": "110000000", "48120937": "1100000007730419"}, None),
+        ({"48120937": "NL91ABNA0417164300"}, None),
+        ({ACCOUNT: ACCOUNT + "<Prxy><Tp><Cd>NIDN</Cd></Tp><Id>17</Id></Prxy>"}, "proxy"),
+        ({"+44-2079460789": "+44-442079460123"}, "Cdtr/CtctDtls/PhneNb"),
+    ],
+)
+def test_the_example_clears_no_creditor_with_an_unchecked_identifier(
+    run_example, replacements, unchecked_element
+):
+    message = MESSAGE
+    for old, new in replacements.items():
+        message = message.replace(old, new)
+    unchecked = f"no verdict: the creditor's {unchecked_element} is invalid or not supported"
+    expected = unchecked if unchecked_element else "SUSPICIOUS"
+    wait_for_results(run_example, message, ["CLEAR", "SUSPICIOUS", expected])
 
 
 def test_the_example_rejects_other_documents(run_example):

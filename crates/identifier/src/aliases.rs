@@ -18,6 +18,19 @@ use crate::{
 const IMEI_REPORTING_BODIES: [&str; 14] = [
     "01", "33", "35", "44", "45", "49", "51", "52", "53", "54", "86", "91", "98", "99",
 ];
+/// The domains of one provider's mailboxes. The first of each is canonical.
+const YANDEX_DOMAINS: [&str; 8] = [
+    "yandex.ru",
+    "ya.ru",
+    "yandex.com",
+    "yandex.by",
+    "yandex.kz",
+    "yandex.ua",
+    "yandex.com.tr",
+    "narod.ru",
+];
+const PROTON_DOMAINS: [&str; 4] = ["proton.me", "protonmail.com", "protonmail.ch", "pm.me"];
+const ICLOUD_DOMAINS: [&str; 3] = ["icloud.com", "me.com", "mac.com"];
 /// The type allocation code and the serial number.
 const IMEI_BODY_DIGITS: usize = 14;
 
@@ -42,6 +55,56 @@ impl NormalizedIdentifier {
         let parsed = parsed.filter(|parsed| parsed != self)?;
         Some(parsed.resolve_alias().unwrap_or(parsed))
     }
+
+    /// Returns the other forms of version 1 that this form's identifier commonly has. Those with
+    /// arbitrary text, such as other punctuation in a Proton address, cannot be listed.
+    pub fn list_aliases(&self) -> Vec<Self> {
+        let (identifier_type, current) = (self.identifier_type(), self.to_current_form());
+        let value = current.value();
+        let mut spellings = match identifier_type {
+            IdentifierType::Email => [self.value(), value].map(list_mailbox_spellings).concat(),
+            IdentifierType::Phone if value.starts_with("+54") => {
+                vec![["+549", &value[3..]].concat()]
+            }
+            IdentifierType::Phone if value.starts_with("+55") && value.len() > 6 => {
+                vec![[&value[..5], &value[6..]].concat()]
+            }
+            IdentifierType::Device => list_device_spellings(value),
+            _ => return Vec::new(),
+        };
+        spellings.push(value.to_owned());
+        spellings.retain(|spelling| spelling != self.value());
+        spellings.sort_unstable();
+        spellings.dedup();
+        let forms = (spellings.iter()).flat_map(|text| parse_value(identifier_type, text, None));
+        (forms.filter(|form| form != self && form.to_current_form() == current)).collect()
+    }
+}
+
+fn list_mailbox_spellings(address: &str) -> Vec<String> {
+    let (local_part, domain) = address.split_once('@').unwrap_or_default();
+    let providers = [&YANDEX_DOMAINS[..], &PROTON_DOMAINS, &ICLOUD_DOMAINS].into_iter();
+    let domains = providers
+        .filter(|domains| domains.contains(&domain))
+        .flatten();
+    Vec::from_iter(domains.map(|domain| [local_part, "@", domain].concat()))
+}
+
+/// Spells an IMEI without its check digit, a UDID with its hyphen, and hexadecimal groups in upper case.
+fn list_device_spellings(value: &str) -> Vec<String> {
+    const UDID_DIGITS: usize = 24;
+    let is_hexadecimal = |byte: u8| byte.is_ascii_hexdigit() || b":-. ".contains(&byte);
+    if !value.bytes().all(is_hexadecimal) {
+        Vec::new()
+    } else if value.len() == IMEI_BODY_DIGITS + 1 && is_digits(value) {
+        let body = &value[..IMEI_BODY_DIGITS];
+        vec![body.to_owned(), [body, "0"].concat()]
+    } else if value.len() == UDID_DIGITS && value.starts_with("0000") {
+        let hyphenated = [&value[..8], "-", &value[8..]].concat();
+        vec![hyphenated.to_ascii_uppercase(), hyphenated]
+    } else {
+        vec![value.to_ascii_uppercase()]
+    }
 }
 
 fn resolve_phone(e164: &str) -> Option<String> {
@@ -65,12 +128,11 @@ fn resolve_phone(e164: &str) -> Option<String> {
 fn resolve_mailbox(address: &str) -> Option<String> {
     let (local_part, domain) = address.split_once('@')?;
     Some(match domain {
-        "yandex.ru" | "ya.ru" | "yandex.com" | "yandex.by" | "yandex.kz" | "yandex.ua"
-        | "yandex.com.tr" | "narod.ru" => local_part.replace('-', ".") + "@yandex.ru",
-        "proton.me" | "protonmail.com" | "protonmail.ch" | "pm.me" => {
+        _ if YANDEX_DOMAINS.contains(&domain) => local_part.replace('-', ".") + "@yandex.ru",
+        _ if PROTON_DOMAINS.contains(&domain) => {
             local_part.replace(['.', '-', '_'], "") + "@proton.me"
         }
-        "me.com" | "mac.com" => [local_part, "@icloud.com"].concat(),
+        _ if ICLOUD_DOMAINS.contains(&domain) => [local_part, "@icloud.com"].concat(),
         // `anything@user.fastmail.com` is delivered to `user@fastmail.com`.
         _ => match domain.split_once('.')? {
             (user, parent @ ("fastmail.com" | "fastmail.fm")) => [user, "@", parent].concat(),

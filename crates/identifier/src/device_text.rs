@@ -14,6 +14,7 @@ use crate::{
     account::has_luhn_checksum,
     aliases::resolve_imei,
     device::{IMEI_DIGITS, MAC_DIGITS, normalize_device, parse_uuid},
+    is_device_description,
     text::is_digits,
 };
 
@@ -94,6 +95,12 @@ const CONTAINER_PATTERN: &str = r"(?x)^(?:
     | <[A-Za-z][^<>]*> [^<>]+ </[^<>]+> | .+'::[a-z]+ | `.+`
 )$";
 
+/// Remains of serialized data around one ID: its key, an escape, a quotation mark or one bracket.
+const REMAINS_PATTERN: &str = r"(?x)
+      ^(?i-u:(?:device[_\ -]?)?id)(?:=|:\ )[^\ ,;&|]+$ | ^(?:Some|Just)\ [^\ ]+$
+    | ^[«„「【] | [»」】]$ | &quot; | ^%(?:22|[57]B) | ^<!\[CDATA\[
+    | ^[\[{\x22][A-Za-z0-9_-]+$ | ^[A-Za-z0-9_-]+[\]}\x22]$ | ^\{[^,]+,NULL\}$";
+
 /// An ellipsis at the end of any ID, or anywhere in a hexadecimal one.
 const ELLIPSIS_PATTERN: &str = r"(?x)
     (?:\.{3}|…)$ | ^[[:xdigit:]:\ -]* (?:\.{3}|…) [[:xdigit:]:\ -]*$";
@@ -108,11 +115,9 @@ static ALTERATION_PATTERNS: LazyLock<[(Regex, InvalidIdentifier); 3]> = LazyLock
     .map(compile_rule)
 });
 
-static CONTAINER_RULE: LazyLock<[(Regex, InvalidIdentifier); 1]> = LazyLock::new(|| {
-    [compile_rule((
-        CONTAINER_PATTERN,
-        InvalidIdentifier::SeveralValues,
-    ))]
+static CONTAINER_RULES: LazyLock<[(Regex, InvalidIdentifier); 2]> = LazyLock::new(|| {
+    [CONTAINER_PATTERN, REMAINS_PATTERN]
+        .map(|pattern| compile_rule((pattern, InvalidIdentifier::SeveralValues)))
 });
 
 fn compile_rule((pattern, cause): (&str, InvalidIdentifier)) -> (Regex, InvalidIdentifier) {
@@ -122,7 +127,7 @@ fn compile_rule((pattern, cause): (&str, InvalidIdentifier)) -> (Regex, InvalidI
 pub(crate) fn compile_patterns() {
     LazyLock::force(&PATTERNS);
     LazyLock::force(&ALTERATION_PATTERNS);
-    LazyLock::force(&CONTAINER_RULE);
+    LazyLock::force(&CONTAINER_RULES);
 }
 
 fn check_patterns(
@@ -142,7 +147,7 @@ pub(crate) fn check_unaltered_id(canonical: &str) -> Result<(), InvalidIdentifie
 
 /// Rejects a `canonical` ID in a constructor, a container or markup.
 pub(crate) fn check_not_wrapped(canonical: &str) -> Result<(), InvalidIdentifier> {
-    check_special_characters(&*CONTAINER_RULE, canonical)
+    check_special_characters(&*CONTAINER_RULES, canonical)
 }
 
 /// Like [`check_patterns`], for `rules` that match no ID of only letters, digits and hyphens.
@@ -194,9 +199,38 @@ pub(crate) fn check_single_serial_number(canonical: &str) -> Result<(), InvalidI
             && part.contains(char::is_numeric)
             && !(part.contains(char::is_lowercase) && part.contains(char::is_uppercase))
     };
+    check_no_list_of(canonical, is_serial_number)
+}
+
+/// Rejects a list of IDs of any form, such as `R58M123ABCD ZY-2F4`. A serial number and a known model are one device.
+pub(crate) fn check_single_short_id(canonical: &str) -> Result<(), InvalidIdentifier> {
+    const MIN_UNSEPARATED_BYTES: usize = 6;
+    check_no_list_of(canonical, |part| {
+        let has_letters = part.contains(char::is_alphabetic);
+        let min_bytes = match (part.contains(['-', '_']), has_letters) {
+            (true, true) => MIN_OPAQUE_BYTES,
+            (true, false) => return false,
+            (false, true)
+                if !(part.contains(char::is_lowercase) && part.contains(char::is_uppercase)) =>
+            {
+                MIN_UNSEPARATED_BYTES
+            }
+            (false, _) => MIN_SERIAL_BYTES,
+        };
+        part.len() >= min_bytes
+            && (part.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+            && part.contains(char::is_numeric)
+            && !is_device_description(part)
+    })
+}
+
+fn check_no_list_of(
+    canonical: &str,
+    is_id: impl Fn(&str) -> bool,
+) -> Result<(), InvalidIdentifier> {
     let mut parts = (canonical.split([' ', ',', ';']))
         .filter(|part| !part.trim_matches(LIST_SEPARATORS).is_empty());
-    match parts.clone().count() > 1 && parts.all(is_serial_number) {
+    match parts.clone().count() > 1 && parts.all(is_id) {
         true => Err(InvalidIdentifier::SeveralValues),
         false => Ok(()),
     }

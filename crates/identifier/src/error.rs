@@ -53,6 +53,10 @@ pub enum InvalidIdentifier {
     /// Only under [`Rules::Release0_5`](crate::Rules::Release0_5).
     #[error("the hexadecimal device ID mixes upper and lower case; write it in one of them")]
     DeviceLetterCase,
+    #[error(
+        "the value names a build, model, browser or kind of device, which many devices share; if it is an ID, send its hash"
+    )]
+    DeviceDescription,
 
     #[error("the IBAN does not start with the code of a country that has IBANs")]
     IbanCountry,
@@ -81,6 +85,10 @@ pub enum InvalidIdentifier {
         "expected the bank's 8-digit ISPB (not its 3-digit code), the branch, and the account number with its check digit, separated by spaces"
     )]
     BrazilianAccountLayout,
+    #[error(
+        "an account at Caixa has several spellings, so give it as Pix does: the 4-digit operation code, then the number and its check digit, padded with zeros to 16 digits"
+    )]
+    CaixaOperationCode,
     #[error("expected a 6-digit BSB, a separator and an account number of 4 to 10 digits")]
     AustralianAccountLayout,
 
@@ -96,6 +104,8 @@ pub enum InvalidIdentifier {
     LeiLayout,
     #[error("the LEI fails the mod 97 checksum")]
     LeiChecksum,
+    #[error("the LEI's check digits are outside the range 02 to 98")]
+    LeiCheckDigitRange,
     #[error("expected one UPI address of the form name@handle, without a dot in the handle")]
     UpiFormat,
     #[error(

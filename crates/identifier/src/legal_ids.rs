@@ -32,7 +32,9 @@ fn compact_value(value: &str, label: &str) -> Result<String, InvalidIdentifier> 
 /// Returns the `length` characters of a CPF or CNPJ, without checking them.
 fn read_tax_id(value: &str, label: &str, length: usize) -> Result<String, InvalidIdentifier> {
     if is_digits(value) && value.len() + MAX_RESTORED_ZEROS >= length {
-        return Ok(format!("{value:0>length$}"));
+        // Payment files pad it to the width of their field.
+        let digits = value.trim_start_matches('0');
+        return Ok(format!("{digits:0>length$}"));
     }
     compact_value(value, label)
 }
@@ -57,7 +59,9 @@ fn check_tax_id(tax_id: &str, max_weight: u32) -> Result<(), InvalidIdentifier> 
 
 pub(crate) fn normalize_cpf(value: &str) -> Result<NormalizedIdentifier, InvalidIdentifier> {
     let cpf = read_tax_id(value, "CPF", CPF_LENGTH)?;
-    if cpf.len() != CPF_LENGTH || !is_digits(&cpf) {
+    // A CNPJ with leading zeros can have the check digits of a CPF too.
+    let is_cnpj = value.len() > CPF_LENGTH && normalize_cnpj(value).is_ok();
+    if cpf.len() != CPF_LENGTH || !is_digits(&cpf) || is_cnpj && is_digits(value) {
         return Err(InvalidIdentifier::CpfLayout);
     }
     check_tax_id(&cpf, 11)?;
@@ -86,4 +90,12 @@ pub(crate) fn normalize_lei(value: &str) -> Result<NormalizedIdentifier, Invalid
         return Err(InvalidIdentifier::LeiChecksum);
     }
     Ok(NormalizedIdentifier::new(IdentifierType::Lei, &lei))
+}
+
+/// The checksum cannot tell the check digits 00, 01 and 99 from 97, 98 and 02.
+pub(crate) fn check_lei_digit_range(lei: &str) -> Result<(), InvalidIdentifier> {
+    match &lei[LEI_LENGTH - 2..] {
+        "00" | "01" | "99" => Err(InvalidIdentifier::LeiCheckDigitRange),
+        _ => Ok(()),
+    }
 }

@@ -16,6 +16,7 @@
 mod account;
 mod aliases;
 mod device;
+mod device_descriptions;
 mod device_forms;
 mod device_text;
 mod e164;
@@ -23,6 +24,7 @@ mod email;
 mod error;
 mod ip;
 mod legal_ids;
+mod masks;
 mod national_accounts;
 mod payment_addresses;
 mod phone;
@@ -30,6 +32,7 @@ mod placeholders;
 mod text;
 mod types;
 
+pub use device_descriptions::is_device_description;
 pub use error::InvalidIdentifier;
 pub use placeholders::is_missing_value;
 pub use text::is_floating_point_number;
@@ -135,10 +138,6 @@ impl Rules {
                     }
                     device_text::check_single_serial_number(preferred.value())?;
                     device_text::check_unaltered_id(preferred.value())?;
-                    if self == Self::Current {
-                        device_text::check_not_wrapped(preferred.value())?;
-                        placeholders::check_not_pending(preferred.value())?;
-                    }
                 }
                 IdentifierType::Ip => {
                     ip::check_single_host(spelling, preferred.value())?;
@@ -147,10 +146,36 @@ impl Rules {
                 _ => {}
             }
         }
+        if self == Self::Current {
+            check_latest_rules(&folded, &preferred)?;
+        }
         Ok(match self {
             Self::Current | Self::Stored => preferred.resolve_device_form().unwrap_or(preferred),
             _ => preferred,
         })
+    }
+}
+
+/// Applies the rules for new input that release 0.5.0 does not have, to the spelling `folded` of `identifier`.
+fn check_latest_rules(
+    folded: &str,
+    identifier: &NormalizedIdentifier,
+) -> Result<(), InvalidIdentifier> {
+    let value = identifier.value();
+    match identifier.identifier_type() {
+        IdentifierType::Phone => phone::check_not_foreign(folded, value),
+        IdentifierType::Email | IdentifierType::Upi => masks::check_unmasked_address(folded, value),
+        IdentifierType::InAccount => masks::check_unmasked_ifsc(value),
+        IdentifierType::Lei => legal_ids::check_lei_digit_range(value),
+        IdentifierType::BrAccount => national_accounts::check_operation_code(value),
+        IdentifierType::Device => {
+            device_text::check_not_wrapped(value)?;
+            device_text::check_single_short_id(value)?;
+            placeholders::check_not_pending(value)?;
+            let unquoted = text::strip_text_marker(text::strip_quotes(folded));
+            device_descriptions::check_not_description(unquoted, value)
+        }
+        _ => Ok(()),
     }
 }
 
@@ -159,6 +184,7 @@ impl Rules {
 pub fn warm_up() {
     // The result is irrelevant: parsing is what initializes the metadata.
     let _ = phone::normalize_phone("020 7946 0123", Some("GB"));
+    device_descriptions::compile_patterns();
     device_text::compile_patterns();
     national_accounts::compile_patterns();
 }

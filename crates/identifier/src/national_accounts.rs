@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-use crate::{IdentifierType, InvalidIdentifier, NormalizedIdentifier};
+use crate::{IdentifierType, InvalidIdentifier, NormalizedIdentifier, is_floating_point_number};
 
 static INDIAN_ACCOUNT: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
@@ -15,12 +15,12 @@ static INDIAN_ACCOUNT: LazyLock<Regex> = LazyLock::new(|| {
 });
 static BRAZILIAN_ACCOUNT: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"^([0-9]{8})[ /,:]+([0-9]{1,4})(?:-[0-9XP])?[ /,:]+((?:[0-9]{1,19}|[0-9]{1,3}(?:\.[0-9]{3})+)-?[0-9XP])$",
+        r"^([0-9]{8})[ /,:]+([0-9]{1,4})(?:-[0-9XP])?[ /,:]+((?:[0-9]{1,19}|[0-9]{1,3}(?:\.[0-9]{3})+)-?[0-9XP]|[0-9]+(?:\.[0-9]+)+-[0-9XP])$",
     )
 });
 static AUSTRALIAN_ACCOUNT: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"^([0-9]{3}[ -]?[0-9]{3})[ /,:-]+([0-9]{4,10}|[0-9]{1,4}(?:[ -][0-9]{1,4}){1,2})$",
+        r"^([0-9]{3}[ -]?[0-9]{3})[ /,:-]+([0-9]{4,10}|[0-9]{1,4}(?:[ -][0-9]{1,4}){1,2}|[0-9]{1,6}(?:-[0-9]{1,6}){1,2}|[0-9]{2,4} [0-9]{5}|[0-9]{5} [0-9]{2,4})$",
     )
 });
 
@@ -44,7 +44,13 @@ fn split_account<const N: usize>(
     if value.contains('*') {
         return Err(InvalidIdentifier::Masked);
     }
-    let (_, parts) = pattern.captures(&value).ok_or(layout_error)?.extract::<N>();
+    let Some(captures) = pattern.captures(&value) else {
+        return Err(match value.split(' ').any(is_floating_point_number) {
+            true => InvalidIdentifier::SpreadsheetNumber,
+            false => layout_error,
+        });
+    };
+    let (_, parts) = captures.extract::<N>();
     Ok(parts.map(|part| part.replace([' ', '-', '.'], "")))
 }
 
@@ -90,6 +96,22 @@ pub(crate) fn normalize_brazilian_account(
     let account = account.replace(['X', 'P'], "0");
     let bank_code = format!("{ispb} {branch:0>4}");
     create_account(IdentifierType::BrAccount, &bank_code, &account, 2)
+}
+
+/// Rejects the Brazilian account `canonical` if it is at Caixa Econômica Federal, and not in the form of
+/// Pix. Other forms omit the operation code or have fewer zeros after it, and would never match that one.
+pub(crate) fn check_operation_code(canonical: &str) -> Result<(), InvalidIdentifier> {
+    const CAIXA_ISPB: &str = "00360305";
+    const PADDED_NUMBER_DIGITS: usize = 16;
+    // The longest account number has 12 digits and a check digit.
+    const MIN_PADDING: &str = "000";
+    let account = canonical.rsplit(' ').next().unwrap_or_default();
+    let code_length = account.len().saturating_sub(PADDED_NUMBER_DIGITS);
+    let has_pix_form = code_length > 0 && account[code_length..].starts_with(MIN_PADDING);
+    match canonical.starts_with(CAIXA_ISPB) && !has_pix_form {
+        true => Err(InvalidIdentifier::CaixaOperationCode),
+        false => Ok(()),
+    }
 }
 
 pub(crate) fn normalize_australian_account(

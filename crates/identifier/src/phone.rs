@@ -121,6 +121,33 @@ pub(crate) fn check_not_truncated(e164: &str) -> Result<(), InvalidIdentifier> {
     Ok(())
 }
 
+/// Rejects a `spelling` without `+` or a trunk prefix if its national reading `e164` is no
+/// subscriber's number, and it is an assigned foreign number that has lost its `+`.
+pub(crate) fn check_not_foreign(spelling: &str, e164: &str) -> Result<(), InvalidIdentifier> {
+    if spelling.contains('+') {
+        return Ok(());
+    }
+    let dialed = extract_dialed_digits(strip_text_marker(strip_quotes(spelling)))?;
+    let international = ["+", &dialed].concat();
+    let is_foreign = || {
+        normalize_phone(&international, None)
+            .is_ok_and(|number| number.value() != e164 && is_assigned_number(number.value()))
+    };
+    // Italy's voicemail numbers are a digit longer than its mobile numbers, and cover whole ranges.
+    let has_no_subscriber = || {
+        parse_number(e164, None).is_ok_and(|number| {
+            matches!(
+                number.get_type(),
+                PhoneNumberType::Unknown | PhoneNumberType::VoiceMail
+            )
+        })
+    };
+    if !dialed.starts_with('0') && has_no_subscriber() && is_foreign() {
+        return Err(InvalidIdentifier::PhoneAmbiguous);
+    }
+    Ok(())
+}
+
 /// Real area codes also start like their calling code: `+49 491` is Leer, `+55 55` Santa Maria.
 fn has_doubled_calling_code(spelling: &str, e164: &str, code: &str, national: &str) -> bool {
     /// Shorter remainders of real numbers are often assigned by chance.

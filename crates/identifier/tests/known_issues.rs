@@ -2,7 +2,7 @@
 //! and valid values that are rejected.
 
 use nilhaven_identifier::{
-    IdentifierType::{self, Device, Phone},
+    IdentifierType::{self, Phone},
     normalize,
 };
 
@@ -14,12 +14,6 @@ fn assert_matches_or_rejected(identifier_type: IdentifierType, reported: &str, q
         !normalize(identifier_type, queried, None).is_ok_and(|found| found != expected),
         "{queried} is accepted as another identifier"
     );
-}
-
-#[test]
-#[should_panic(expected = "is accepted as another identifier")]
-fn known_issue_two_short_device_ids_are_read_as_one() {
-    assert_matches_or_rejected(Device, "R58M123ABCD", "R58M123ABCD ZY-2F4");
 }
 
 #[test]

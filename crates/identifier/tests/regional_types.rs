@@ -105,7 +105,6 @@ fn an_account_with_two_readings_is_invalid() {
     let values = [
         "12345678901 ABCD0001234",
         "ABCD0001234 12345678901 12345678902",
-        "ABCD0001234 12345678901.0",
         "ABCDO001234 12345678901",
     ];
     assert_errors(InAccount, IndianAccountLayout, &values);
@@ -115,8 +114,29 @@ fn an_account_with_two_readings_is_invalid() {
         &["ABCD0001234 XXXXXXX8901", "ABCD0001234 x8901"],
     );
     assert_errors(InAccount, Placeholder, &["ABCD0001234 000000000"]);
-    let values = ["001 1234 12345-6", "00000000 12345-6", "00000000 1 12345.0"];
+    let values = ["001 1234 12345-6", "00000000 12345-6"];
     assert_errors(BrAccount, BrazilianAccountLayout, &values);
     let values = ["62000 12345678", "06200012345678", "12345678 062-000"];
     assert_errors(AuAccount, AustralianAccountLayout, &values);
+}
+
+#[test]
+fn an_account_number_in_floating_point_format_names_that_cause() {
+    let expected = InvalidIdentifier::SpreadsheetNumber;
+    let values = ["ABCD0001234 12345678901.0", "ABCD0001234 5.01005E+13"];
+    assert_errors(InAccount, expected, &values);
+    assert_errors(BrAccount, expected, &["00000000 1 12345.0"]);
+    assert_errors(AuAccount, expected, &["062000 1,23457E+08"]);
+}
+
+#[test]
+fn padding_and_irregular_groups_make_no_difference() {
+    assert_spellings(Cpf, "\x0931840296704", &["00031840296704"]);
+    assert_spellings(Cnpj, "\x0a11222333000181", &["011222333000181"]);
+    // The CNPJ of Banco do Brasil ends with the digits of a valid CPF.
+    assert_errors(Cpf, InvalidIdentifier::CpfLayout, &["00000000000191"]);
+    let expected = "\x0f92702067 0100 3504821107";
+    assert_spellings(BrAccount, expected, &["92702067 0100 35.048211.0-7"]);
+    let spellings = ["062-000 1234-56789", "062-000 12345 6789"];
+    assert_spellings(AuAccount, "\x10062000 123456789", &spellings);
 }

@@ -2,7 +2,7 @@
 //! differently or accepted more.
 
 use futures::{StreamExt, TryStreamExt};
-use nilhaven_api::{NormalizedIdentifier, ProblemCode, Rules, ValidReport};
+use nilhaven_api::{NormalizedIdentifier, ProblemCode, ReportRecord, Role, Rules, ValidReport};
 use nilhaven_client::ClientError;
 
 use crate::{
@@ -37,6 +37,7 @@ pub(crate) async fn reconcile_reports(
     let needs_lookup = |parsed: &ParsedReport| {
         parsed.former_report_id.is_some()
             || !parsed.spelling_ids.is_empty()
+            || !parsed.alias_ids.is_empty()
             || !parsed.misread_report_ids.is_empty()
             || !parsed.unmapped_report_ids.is_empty()
             || parsed.cause_if_new.is_some()
@@ -70,11 +71,17 @@ async fn reconcile_report(
 ) -> Result<Option<String>, ClientError> {
     let report = &mut parsed.report;
     let lookup = async {
-        for spelling_id in &parsed.spelling_ids {
+        let other_alias_ids = (parsed.alias_ids.iter())
+            .filter(|id| **id != report.report_id && !parsed.spelling_ids.contains(id));
+        for spelling_id in Vec::from_iter(parsed.spelling_ids.iter().chain(other_alias_ids)) {
             if has_report_id(uploader, spelling_id).await? {
+                parsed.has_spelling_id = true;
                 report.report_id.clone_from(spelling_id);
                 break;
             }
+        }
+        if parsed.has_former_device_form && !parsed.has_spelling_id {
+            parsed.has_spelling_id = may_predate_roles(uploader, &report.report_id).await?;
         }
         for unmapped_id in &parsed.unmapped_report_ids {
             if has_report_id(uploader, unmapped_id).await?
@@ -124,6 +131,16 @@ async fn reconcile_report(
 async fn has_report_id(uploader: &Uploader, report_id: &str) -> Result<bool, ClientError> {
     let lookup = (uploader.client).get_report_state(report_id, uploader.is_restore);
     Ok(lookup.await?.state.is_some())
+}
+
+/// Returns false if `report_id` is saved with a victim or a level, which no release up to 0.5.0 had.
+async fn may_predate_roles(uploader: &Uploader, report_id: &str) -> Result<bool, ClientError> {
+    match fetch_report(uploader, report_id).await {
+        Ok(ReportRecord { report, .. }) => Ok(report.level.is_none()
+            && (report.identifiers.iter()).all(|identifier| identifier.role == Role::Suspect)),
+        Err(error) if !error.is_transient() => Ok(true),
+        Err(error) => Err(error),
+    }
 }
 
 /// Returns the ID under which release 0.4.0 imported `report`, if that differs from its own.
@@ -192,12 +209,15 @@ enum Saved {
     Identifiers(Vec<NormalizedIdentifier>),
 }
 
-async fn read_identifiers(uploader: &Uploader, report_id: &str) -> Result<Saved, ClientError> {
-    let result = match uploader.is_restore {
+async fn fetch_report(uploader: &Uploader, report_id: &str) -> Result<ReportRecord, ClientError> {
+    match uploader.is_restore {
         true => uploader.client.get_report_for_restore(report_id).await,
         false => uploader.client.get_report(report_id).await,
-    };
-    match result {
+    }
+}
+
+async fn read_identifiers(uploader: &Uploader, report_id: &str) -> Result<Saved, ClientError> {
+    match fetch_report(uploader, report_id).await {
         Ok(record) => {
             let saved = record.report.validate_under(Rules::Stored);
             Ok(Saved::Identifiers(

@@ -142,6 +142,8 @@ pub async fn import_file(
     let options = reader.options.clone();
     let store = uploader.identify_store().await?;
     let mut checkpoint = Checkpoint::load(job, &options, Some(&store.id))?;
+    // The checkpoint must have the hash of the content that `reader` has checked.
+    reader.input.check_unchanged()?;
     // A store that is being rebuilt publishes nothing, so it has no use for staging.
     if !job.is_rebuild {
         uploader.enable_staging(checkpoint.staged_positions.clone());
@@ -231,7 +233,10 @@ async fn process_batch(
         let sent = SentReport {
             report_id: parsed.report.report_id.clone(),
             identifier_count: parsed.report.identifiers.len(),
-            has_spelling_id: !parsed.spelling_ids.is_empty() && parsed.report.level.is_none(),
+            // No release that derived such IDs saved a level or a victim.
+            has_spelling_id: parsed.has_spelling_id
+                && parsed.report.level.is_none()
+                && parsed.report.victims.is_empty(),
             dropped_cells: parsed.dropped_cells,
         };
         reports.push(parsed.report);

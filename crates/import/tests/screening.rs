@@ -381,3 +381,74 @@ async fn a_screening_without_progress_ends_with_its_cause() {
     );
     assert!(!fixture.job.output_path.exists());
 }
+
+/// Screens both inputs, and returns the first input cell of each changed row.
+async fn list_changed_customers(earlier_rows: &str, later_rows: &str) -> Vec<String> {
+    let format_input = |rows: &str| {
+        let rows = rows.replace(' ', "\n").replace("MULE", "mule@bank.example");
+        format!("customer,email,balance\n{rows}\n")
+    };
+    let mut fixture =
+        Fixture::start(&format_input(earlier_rows), &[("mule@bank.example", 1)]).await;
+    fixture.screen().await.unwrap();
+    fs::write(&fixture.job.input_path, format_input(later_rows)).unwrap();
+    fixture.job.comparison_paths = Some((
+        fixture.get_path("result.csv"),
+        fixture.get_path("changes.csv"),
+    ));
+    fixture.screen().await.unwrap();
+    let lines = fixture.read_lines("changes.csv");
+    Vec::from_iter(
+        lines[1..]
+            .iter()
+            .map(|line| line.split(',').nth(1).unwrap().to_owned()),
+    )
+}
+
+#[tokio::test]
+async fn rows_with_one_key_are_told_apart_by_their_stable_columns() {
+    for (earlier_rows, later_rows, expected) in [
+        ("C-1,MULE,5", "C-2,MULE,5 C-1,MULE,5", &["C-2"][..]),
+        ("C-1,MULE,5", "C-2,MULE,5", &["C-2"]),
+        ("C-1,MULE,5", "C-1,MULE,5 C-1,MULE,5", &["C-1", "C-1"]),
+        ("C-1,,5 C-2,MULE,5", "C-1,,5 C-2,mule@,5", &["C-2"]),
+        ("C-1,MULE,5 C-2,MULE,5", "C-2,MULE,5", &[]),
+        (
+            "C-1,MULE,5 C-2,b@bank.example,5 C-3,c@bank.example,5",
+            "C-1,MULE,6 C-2,b@bank.example,6 C-3,c@bank.example,6 C-4,MULE,5",
+            &["C-4"],
+        ),
+    ] {
+        assert_eq!(
+            list_changed_customers(earlier_rows, later_rows).await,
+            expected,
+            "{later_rows}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_result_keeps_the_byte_order_mark_and_may_be_saved_by_a_spreadsheet() {
+    let input = "\u{feff}name,email\nJoão,mule@bank.example\n";
+    let mut fixture = Fixture::start(input, &[("mule@bank.example", 1)]).await;
+    fixture.screen().await.unwrap();
+    let result = fs::read_to_string(&fixture.job.output_path).unwrap();
+    assert!(result.starts_with("\u{feff}line,"));
+    fs::write(fixture.get_path("earlier.csv"), result.replace(',', ";")).unwrap();
+    fixture.job.comparison_paths = Some((
+        fixture.get_path("earlier.csv"),
+        fixture.get_path("changes.csv"),
+    ));
+    assert_eq!(fixture.screen().await.unwrap().changed, Some(0));
+    assert!(fixture.read_lines("changes.csv")[0].starts_with("\u{feff}line,"));
+}
+
+#[tokio::test]
+async fn an_input_that_changes_after_its_check_stops_the_screening() {
+    let fixture = Fixture::start(&create_email_list(20), &[]).await;
+    let reader = IdentifierReader::open(&fixture.job.input_path, ReadOptions::default()).unwrap();
+    fs::write(&fixture.job.input_path, create_email_list(10)).unwrap();
+    let result = screen_file(&fixture.client, reader, &fixture.job, |_| {}).await;
+    assert!(matches!(result, Err(ImportError::Read(_))));
+    assert!(!fixture.job.output_path.exists());
+}

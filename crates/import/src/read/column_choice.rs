@@ -1,54 +1,24 @@
-//! Stops an import if an identifier column has only its name to recommend it over another column.
+//! Stops a command if an identifier column has only its name to recommend it over another column, or if an
+//! ignored column has identifiers that the result depends on.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::IpAddr,
-    sync::LazyLock,
-};
+use std::{collections::BTreeSet, sync::LazyLock};
 
-use nilhaven_identifier::{IdentifierType, is_missing_value, normalize};
+use nilhaven_identifier::{IdentifierType, is_device_description, normalize};
 use regex::Regex;
 
 use super::{
     ColumnMapping, Field, ReadOptions,
-    columns::{is_same_name, resolve_column},
-    device_descriptions::is_device_description,
-    device_format::{DATE, DeviceFormat, compile_pattern, is_text},
+    column_content::{
+        ACCOUNT_NAME, ATTRIBUTE_NAME, BANK_CODE_NAME, COUNTERPARTY_NAME, contains_iban,
+        detect_field, is_account, is_formerly_ignored, is_key_name, is_long_device_id, is_tax_id,
+        may_be_account_number, may_be_value_of,
+    },
+    column_samples::{ColumnSample, ColumnSamples},
+    columns::is_same_name,
+    device_format::{DeviceFormat, compile_pattern},
 };
 
-/// The number of values by which a column is classified.
-const SAMPLE_VALUES: usize = 100;
-/// Bounds the memory for a JSON file whose keys are data.
-const MAX_COLUMNS: usize = 1000;
 const REMAPPING_ADVICE: &str = "the file has no report_id, so other columns give new reports: if an earlier release imported it, choose the same columns, or else the rows that it saved are rejected";
-
-static ACCOUNT_NAME: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(
-        r"(?i)acco?u?n?t|a/c|[ib]ban|kont[oa]|compte|cuenta|cont[oa]\b|rekening|rachun|účet|számla|hesa[pb]|сч[её]т|账号|口座",
-    )
-});
-static COUNTERPARTY_NAME: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(
-        r"(?i)payee|b[eé]n[eé]fi|co(unter|ntr[aeo]).?part|recipient|creditor|destina|empf(ä|ae)nger|[gt]egen|mot(part|ta)|odbiorc|получател",
-    )
-});
-static BANK_CODE_NAME: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"(?i)sort.?code|routing|ifsc|bsb"));
-static PHONE_NAME: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"(?i)phone|mobil|msisdn|caller|\bt[eé]l"));
-static DEVICE_NAME: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(
-        r"(?i)device|finger|imei|udid|idf[av]|android|handset|hardware|visitor|ger(ä|ae)t|appareil|empreinte|dispositivo|huella|apparaat",
-    )
-});
-/// The end of a name such as `device_model`, whose column describes an identifier and is not one.
-static ATTRIBUTE_NAME: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(
-        r"(?ix)(modell?|type?|name|version|build|agent|(\b|_|device)os|browser|screen|resolution|locale|score
-            |date|datum|dob|time(stamp|zone)?|period|opened|closed|seen|_at|(\b|_)ts
-            |balance|saldo|amount|currency|country|status|bic|(\b|_)(case|ref)|referen[cz]e?)$",
-    )
-});
 
 /// A party that nobody reports.
 static UNREPORTED_NAME: LazyLock<Regex> = LazyLock::new(|| {
@@ -66,69 +36,101 @@ static HOLDER_NAME: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 
-/// The first values of each column or JSON key, by its name.
-#[derive(Default)]
-pub(super) struct ColumnSamples(BTreeMap<String, Vec<String>>);
+/// The party that a report is about.
+pub(super) static SUSPECT_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(r"(?i)suspect|mule|fraudster|scammer|perpetrator|offender|t(ä|ae)ter|golpista")
+});
+/// Another spelling of a name for which [`is_formerly_ignored`] holds, such as `CPF/CNPJ`.
+static REGIONAL_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?i)^((chave|n[rº°]|num(ero)?)[\W_]*)?(cpf|cnpj|pix|upi|vpa|lei)([\W_]|cpf|cnpj|vpa|ou|or|code|id|key|number)*$",
+    )
+});
+
+/// What the identifiers are read for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    /// Only a suspect's identifiers may be read.
+    Import,
+    /// Every identifier must be read, since the ignored one may be flagged.
+    Screening,
+}
 
 impl ColumnSamples {
-    /// Returns whether the column `name` needs more values.
-    pub fn add_value(&mut self, name: &str, text: &str) -> bool {
-        if !self.0.contains_key(name) && self.0.len() < MAX_COLUMNS {
-            self.0.insert(name.to_owned(), Vec::new());
-        }
-        let values = self.0.get_mut(name);
-        let Some(values) = values.filter(|values| values.len() < SAMPLE_VALUES) else {
-            return false;
-        };
-        if text.len() <= nilhaven_identifier::MAX_VALUE_BYTES && !is_missing_value(text.trim()) {
-            values.push(text.trim().to_owned());
-        }
-        true
-    }
-
-    /// Adds the samples of later rows.
-    pub fn add_samples(&mut self, later: &Self) {
-        for (name, values) in &later.0 {
-            if self.0.contains_key(name) || self.0.len() < MAX_COLUMNS {
-                let samples = self.0.entry(name.clone()).or_default();
-                samples.extend(values.iter().take(SAMPLE_VALUES - samples.len()).cloned());
-            }
-        }
-    }
-
     /// Checks the columns that `--column` does not name.
-    pub fn check_choices(&self, options: &ReadOptions) -> Result<(), String> {
-        let is_report_id =
-            |name: &String| resolve_column(name, &options.columns) == Some(Field::ReportId);
-        self.check_columns(options)
-            .map_err(|cause| match self.0.keys().any(is_report_id) {
-                true => cause,
-                false => format!("{cause}; {REMAPPING_ADVICE}"),
-            })
-    }
-
-    /// Like [`Self::check_choices`], without the advice on report IDs.
-    pub fn check_columns(&self, options: &ReadOptions) -> Result<(), String> {
-        let mappings = &options.columns;
-        let list_columns = || {
-            (self.0.iter())
-                .filter(|(name, _)| {
-                    !mappings
-                        .iter()
-                        .any(|entry| is_same_name(&entry.column, name))
-                })
-                .map(|(name, values)| (name.trim(), resolve_column(name, mappings), values))
-        };
-        let country = (self.0.iter())
-            .find(|(name, _)| resolve_column(name, mappings) == Some(Field::Country))
-            .and_then(|(_, values)| values.first())
+    pub fn check_columns(&self, options: &ReadOptions, purpose: Purpose) -> Result<(), String> {
+        let country = (self.find_field(Field::Country))
+            .and_then(|sample| sample.first_values.first())
             .or(options.country.as_ref())
             .map(String::as_str);
-        let has_other_identifiers = (self.0.keys())
-            .filter_map(|name| resolve_column(name, mappings))
-            .any(|field| field.has_identifier() && !is_formerly_ignored(field));
-        for (name, field, values) in list_columns() {
-            let Some(field) = field else { continue };
+        let check = ColumnCheck {
+            samples: self,
+            options,
+            purpose,
+            country,
+        };
+        let has_derived_ids =
+            purpose == Purpose::Import && self.find_field(Field::ReportId).is_none();
+        (check
+            .check_read_columns()
+            .and_then(|()| check.check_ignored_columns()))
+        .map_err(|cause| match has_derived_ids {
+            true => format!("{cause}; {REMAPPING_ADVICE}"),
+            false => cause,
+        })
+    }
+}
+
+struct ColumnCheck<'a> {
+    samples: &'a ColumnSamples,
+    options: &'a ReadOptions,
+    purpose: Purpose,
+    country: Option<&'a str>,
+}
+
+impl ColumnCheck<'_> {
+    fn is_mapped(&self, name: &str) -> bool {
+        (self.options.columns.iter()).any(|entry| is_same_name(&entry.column, name))
+    }
+
+    fn list_unmapped_columns(&self) -> impl Iterator<Item = (&str, &ColumnSample)> {
+        (self.samples.iter()).filter(|(name, _)| !self.is_mapped(name))
+    }
+
+    fn list_read_columns(&self) -> impl Iterator<Item = (&str, Field, &ColumnSample)> {
+        (self.samples.iter())
+            .filter_map(|(name, sample)| Some((name, sample.field?, sample)))
+            .filter(|(_, field, _)| field.has_identifier())
+    }
+
+    /// Returns the columns that are ignored by default, and are not named for a party that nobody reports.
+    fn list_ignored_columns(
+        &self,
+        has_several_values: bool,
+    ) -> impl Iterator<Item = (&str, &ColumnSample)> {
+        self.list_unmapped_columns().filter(move |(name, sample)| {
+            // One value alone does not show that: many victims can pay one mule.
+            let is_holder =
+                has_several_values && HOLDER_NAME.is_match(name) && sample.is_constant();
+            let only_repeats = sample.has_repetitions && sample.first_values.is_empty();
+            sample.field.is_none() && !is_holder && !only_repeats && !UNREPORTED_NAME.is_match(name)
+        })
+    }
+
+    fn has_values_of(&self, field: Field, name: &str, sample: &ColumnSample) -> bool {
+        sample.has_many(|text| may_be_value_of(field, name, text, self.country))
+            || is_account(field) && has_counterparty_accounts(name, sample)
+    }
+
+    /// Checks each column that is read because of its name.
+    fn check_read_columns(&self) -> Result<(), String> {
+        let options = self.options;
+        let has_other_identifiers =
+            (self.list_read_columns()).any(|(_, field, _)| !is_formerly_ignored(field));
+        for (name, sample) in self.list_unmapped_columns() {
+            let (Some(field), values) = (sample.field, &sample.first_values) else {
+                continue;
+            };
             // Reading it unasked could flag a victim in a file that was imported without it before.
             if is_formerly_ignored(field) && has_other_identifiers {
                 return Err(format!(
@@ -142,35 +144,31 @@ impl ColumnSamples {
                 && values
                     .iter()
                     .any(|value| value.contains('/') && value.contains(' '));
-            let has_several_values = values.iter().any(|value| *value != values[0]);
             // A statement repeats its own account in every row.
-            let may_be_holder = is_account(field) && values.len() > 1 && !has_several_values;
-            check_mapped_accounts(name, field, may_be_holder, mappings)?;
-            let is_candidate = |other_name: &str, text: &str| {
-                may_be_value_of(field, other_name, text, country)
-                    || (has_descriptions || has_user_agents) && is_long_device_id(text)
+            let may_be_holder = is_account(field)
+                && values.len() > 1
+                && values.iter().all(|value| *value == values[0]);
+            check_mapped_accounts(name, field, may_be_holder, &options.columns)?;
+            let may_replace = |other_name: &str, text: &str| {
+                (has_descriptions || has_user_agents) && is_long_device_id(text)
                     || may_be_holder
                         && !ATTRIBUTE_NAME.is_match(other_name)
                         && !is_key_name(other_name)
                         && (contains_iban(text) || may_be_account_number(text))
             };
-            let candidates = list_columns().filter(|(other_name, other_field, other_values)| {
-                let matches = (other_values.iter()).filter(|text| is_candidate(other_name, text));
-                // One value alone does not show that: many victims can pay one mule.
-                let is_holder = has_several_values
-                    && HOLDER_NAME.is_match(other_name)
-                    && other_values.iter().all(|value| *value == other_values[0]);
-                other_field.is_none()
-                    && !is_holder
-                    && !UNREPORTED_NAME.is_match(other_name)
-                    && (3 * matches.count() > other_values.len()
-                        || is_account(field) && has_counterparty_accounts(other_name, other_values))
-                    && !has_same_identifiers(field, values, other_values, country)
-            });
-            let names = Vec::from_iter(candidates.map(|(name, ..)| format!("{name:?}")));
+            let candidates =
+                (self.list_ignored_columns(!sample.is_constant())).filter(|(other_name, other)| {
+                    self.has_values_of(field, other_name, other)
+                        || other.has_many(|text| may_replace(other_name, text))
+                });
+            let names = Vec::from_iter(candidates.map(|(name, _)| format!("{name:?}")));
             if let Some(first) = names.first() {
+                let (verb, own_option) = match self.purpose {
+                    Purpose::Import => ("report", String::new()),
+                    Purpose::Screening => ("screen", format!(" --column {field}={name:?}")),
+                };
                 return Err(format!(
-                    "several columns may have the {field} to report: {name:?}, {}; pass --column {field}=NAME for each one to report, such as --column {field}={first}, or --column ignore=NAME",
+                    "several columns may have the {field} to {verb}: {name:?}, {}; pass --column {field}=NAME for each one to {verb}, such as --column {field}={first}{own_option}, or --column ignore=NAME",
                     names.join(", ")
                 ));
             }
@@ -179,7 +177,9 @@ impl ColumnSamples {
                 && options.device_pattern.is_none()
                 && is_same_name(name, "device")
                 && !values.iter().all(|value| is_long_device_id(value))
-                && list_columns().any(|(other_name, ..)| is_same_name(other_name, "device_id"));
+                && self
+                    .list_unmapped_columns()
+                    .any(|(other_name, ..)| is_same_name(other_name, "device_id"));
             if has_descriptions && has_shared_words(values) || describes_other_column {
                 return Err(format!(
                     "the column {name:?} has words or model names, which many devices share; pass --column ignore={name:?}, or --device-pattern if they are IDs"
@@ -188,20 +188,110 @@ impl ColumnSamples {
         }
         Ok(())
     }
-}
 
-fn is_account(field: Field) -> bool {
-    use IdentifierType::{AuAccount, BrAccount, Iban, InAccount, UkAccount, UsAccount};
-    matches!(
-        field,
-        Field::Identifier(Iban | UkAccount | UsAccount | InAccount | BrAccount | AuAccount)
-            | Field::AccountNumber
-    )
-}
+    /// Checks the ignored columns that compete with no column of [`Self::check_read_columns`].
+    fn check_ignored_columns(&self) -> Result<(), String> {
+        let has_several_values =
+            (self.list_read_columns()).any(|(.., sample)| !sample.is_constant());
+        let competing_fields = self.list_competing_fields();
+        for (name, sample) in self.list_ignored_columns(has_several_values) {
+            // A mapping of its field has replaced it.
+            if !name.contains('.') && Field::from_name(name).is_some() {
+                continue;
+            }
+            let competing_field = (competing_fields.iter().copied())
+                .find(|field| self.has_values_of(*field, name, sample));
+            let detected_field = self.detect_column_field(name, sample);
+            let field = match competing_field {
+                Some(field) => detected_field.or(Some(field)),
+                None => detected_field.filter(|field| self.is_required(name, *field)),
+            };
+            if let Some(field) = field {
+                return Err(format!(
+                    "the column {name:?} has identifiers, but is not read; pass --column {field}={name:?} to read it too, or --column ignore={name:?}"
+                ));
+            }
+        }
+        Ok(())
+    }
 
-/// Returns whether releases before 0.6.0 ignored a column with the name of `field`.
-fn is_formerly_ignored(field: Field) -> bool {
-    matches!(field, Field::Identifier(identifier_type) if identifier_type > IdentifierType::Ip)
+    /// Returns the types of the column `value`, and in a screening those of the mapped columns.
+    fn list_competing_fields(&self) -> Vec<Field> {
+        let type_samples =
+            (self.samples.iter()).filter(|(_, sample)| sample.field == Some(Field::Type));
+        let value_fields = Vec::from_iter(
+            (type_samples.flat_map(|(_, sample)| sample.list_distinct_values()))
+                .filter_map(|text| Field::from_name(text))
+                .chain(self.options.identifier_type.map(Field::Identifier))
+                .filter(|field| matches!(field, Field::Identifier(_))),
+        );
+        let mut fields = Vec::new();
+        for (name, field, _) in self.list_read_columns() {
+            let is_chosen = self.is_mapped(name) && self.purpose == Purpose::Import;
+            // Mapping a field that has a column of its name is a choice between those.
+            let has_own_column = || {
+                (self.samples.iter())
+                    .any(|(name, _)| !name.contains('.') && Field::from_name(name) == Some(field))
+            };
+            match field {
+                _ if is_chosen => {}
+                Field::Value => fields.extend(&value_fields),
+                _ if self.is_mapped(name) && !has_own_column() => fields.push(field),
+                _ => {}
+            }
+        }
+        fields
+    }
+
+    fn detect_column_field(&self, name: &str, sample: &ColumnSample) -> Option<Field> {
+        use IdentifierType::{Cnpj, Cpf, Iban, Pix};
+        /// Fewer numbers can have a tax ID's check digits by chance.
+        const MIN_UNNAMED_TAX_IDS: usize = 3;
+        let detect = |text: &str| detect_field(name, text, self.country);
+        let has_bank_codes = (self.samples.iter()).any(|(name, _)| BANK_CODE_NAME.is_match(name));
+        let tax_id_count = (sample.list_distinct_values())
+            .filter(|text| is_tax_id(text))
+            .count();
+        if sample.has_many(|text| detect(text).is_some()) {
+            let values = (sample.first_values.iter()).chain(sample.list_distinct_values());
+            let fields = Vec::from_iter(values.filter_map(|text| detect(text)));
+            // Only the type `pix` takes both kinds of tax ID.
+            let has_both_tax_ids = [Cpf, Cnpj]
+                .iter()
+                .all(|tax_type| fields.contains(&Field::Identifier(*tax_type)));
+            Some(if has_both_tax_ids {
+                Field::Identifier(Pix)
+            } else {
+                fields[0]
+            })
+        } else if sample.has_iban {
+            Some(Field::Identifier(Iban))
+        } else if tax_id_count >= MIN_UNNAMED_TAX_IDS && sample.has_many(is_tax_id) {
+            Some(Field::Identifier(Pix))
+        } else {
+            let is_account_number =
+                |text: &str| may_be_value_of(Field::AccountNumber, name, text, None);
+            let has_account_numbers =
+                has_bank_codes && ACCOUNT_NAME.is_match(name) && sample.has_many(is_account_number);
+            has_account_numbers.then_some(Field::AccountNumber)
+        }
+    }
+
+    /// Returns whether the ignored column `name`, which has the kind of `field`, needs an option.
+    fn is_required(&self, name: &str, field: Field) -> bool {
+        let is_same_kind = |other| other == field || is_account(other) && is_account(field);
+        let is_suspects =
+            |name: &str| COUNTERPARTY_NAME.is_match(name) || SUSPECT_NAME.is_match(name);
+        // Beside a suspect's column, those with plain names may be the victim's.
+        let reads_by_name = (self.list_read_columns())
+            .all(|(name, field, _)| field != Field::Value && !self.is_mapped(name));
+        !self
+            .list_read_columns()
+            .any(|(_, other, _)| is_same_kind(other))
+            && (self.purpose == Purpose::Screening
+                || REGIONAL_NAME.is_match(name)
+                || is_suspects(name) && reads_by_name)
+    }
 }
 
 /// `--column iban=Payee` replaces the column `IBAN`, but not the holder's `Account Number`.
@@ -213,8 +303,10 @@ fn check_mapped_accounts(
 ) -> Result<(), String> {
     let counterparty = mappings.iter().find(|mapping| {
         is_account(field)
-            && mapping.field.is_some_and(is_account)
-            && (may_be_holder || COUNTERPARTY_NAME.is_match(&mapping.column))
+            && mapping.field.is_some_and(|mapped| {
+                may_be_holder && is_account(mapped)
+                    || mapped.has_identifier() && COUNTERPARTY_NAME.is_match(&mapping.column)
+            })
     });
     counterparty.map_or(Ok(()), |ColumnMapping { column, .. }| {
         Err(format!(
@@ -224,50 +316,12 @@ fn check_mapped_accounts(
 }
 
 /// Recognizes a column of accounts in which most values are missing, masked or merchants' names.
-fn has_counterparty_accounts(name: &str, values: &[String]) -> bool {
+fn has_counterparty_accounts(name: &str, sample: &ColumnSample) -> bool {
+    let mut values = (sample.first_values.iter()).chain(sample.list_distinct_values());
     let is_counterparty = COUNTERPARTY_NAME.is_match(name);
     is_counterparty && ACCOUNT_NAME.is_match(name) && !ATTRIBUTE_NAME.is_match(name)
-        || (values.iter()).any(|text| is_iban(text) || is_counterparty && contains_iban(text))
-}
-
-fn is_iban(text: &str) -> bool {
-    normalize(IdentifierType::Iban, text, None).is_ok()
-}
-
-fn contains_iban(text: &str) -> bool {
-    text.split(|c: char| !c.is_alphanumeric()).any(is_iban)
-}
-
-/// Recognizes national formats, such as `19-2000145399/0800` and `1234.56.78903`.
-fn may_be_account_number(text: &str) -> bool {
-    static NUMBER: LazyLock<Regex> =
-        LazyLock::new(|| compile_pattern(r"^'?([0-9][-/. ]?){5,}[0-9]{3}$"));
-    NUMBER.is_match(text) && !DATE.is_match(text)
-}
-
-fn is_key_name(name: &str) -> bool {
-    let name = name.to_lowercase();
-    name.ends_with("id") && !name.ends_with("paid")
-}
-
-/// Returns whether `other_values` only respell `values`, so that the choice changes nothing.
-fn has_same_identifiers(
-    field: Field,
-    values: &[String],
-    other_values: &[String],
-    country: Option<&str>,
-) -> bool {
-    let Field::Identifier(identifier_type) = field else {
-        return false;
-    };
-    let is_same = |(text, other): (&String, &String)| {
-        normalize(identifier_type, text, country).is_ok_and(|identifier| {
-            // An IBAN contains the national account number.
-            identifier_type == IdentifierType::Iban && identifier.value().contains(other)
-                || normalize(identifier_type, other, country) == Ok(identifier)
-        })
-    };
-    values.len() == other_values.len() && values.iter().zip(other_values).all(is_same)
+        || sample.has_iban
+        || is_counterparty && values.any(|text| contains_iban(text))
 }
 
 /// Tells kinds of devices, which are known or recur, from the names of single devices.
@@ -287,64 +341,4 @@ fn has_device_descriptions(values: &[String]) -> bool {
                 && normalize(IdentifierType::Device, value, None).is_ok()
     };
     2 * values.iter().filter(is_description).count() > values.len()
-}
-
-/// Returns whether `text`, in the column `name`, is the kind of value that `field` has. Content
-/// decides wherever the type has a checksum or a syntax, so the name may be in any language.
-fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) -> bool {
-    use IdentifierType::{Card, Device, Phone, Pix, UkAccount, UsAccount};
-    let is_valid = |identifier_type| normalize(identifier_type, text, country).is_ok();
-    let has_name = |pattern: &Regex| pattern.is_match(name) && !ATTRIBUTE_NAME.is_match(name);
-    let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
-    let is_number = digit_count >= 6
-        && (text.bytes()).all(|byte| byte.is_ascii_digit() || b" -/+()'".contains(&byte))
-        && !DATE.is_match(text);
-    let has_separator = digit_count < text.len();
-    match field {
-        _ if is_account(field) => {
-            is_iban(text)
-                || matches!(field, Field::Identifier(own_type) if is_formerly_ignored(field) && is_valid(own_type))
-                || is_number
-                    && has_separator
-                    && !ATTRIBUTE_NAME.is_match(name)
-                    && (is_valid(UkAccount) || is_valid(UsAccount))
-                || (is_number || may_be_account_number(text))
-                    && (has_name(&ACCOUNT_NAME) || has_name(&COUNTERPARTY_NAME))
-                    && !has_name(&PHONE_NAME)
-                    && !is_key_name(name)
-        }
-        _ if field.is_bank_code() => digit_count > 0 && has_name(&BANK_CODE_NAME),
-        // An IMEI has 15 digits and a Luhn checksum too.
-        Field::Identifier(Card) => {
-            is_valid(Card)
-                && (digit_count != 15 || text.starts_with("34") || text.starts_with("37"))
-        }
-        // Many customer numbers are valid as national phone numbers.
-        Field::Identifier(Phone) => {
-            is_number
-                && (has_name(&PHONE_NAME)
-                    || (has_separator || text.starts_with('0'))
-                        && !ATTRIBUTE_NAME.is_match(name)
-                        && is_valid(Phone))
-        }
-        // Any email address, tax ID or UUID is valid as a key.
-        Field::Identifier(Pix) => name.to_lowercase().contains("pix") && is_valid(Pix),
-        Field::Identifier(Device) => has_name(&DEVICE_NAME) && is_long_device_id(text),
-        Field::Identifier(identifier_type) => {
-            let is_version = identifier_type == IdentifierType::Ip && ATTRIBUTE_NAME.is_match(name);
-            let is_element = |element| normalize(identifier_type, element, country).is_ok();
-            !is_version && (is_valid(identifier_type) || text.split([',', ';']).all(is_element))
-        }
-        _ => false,
-    }
-}
-
-fn is_long_device_id(text: &str) -> bool {
-    const MIN_BYTES: usize = 8;
-    text.len() >= MIN_BYTES
-        && !text.contains([' ', '@'])
-        && !is_text(text)
-        && !is_device_description(text)
-        && text.parse::<IpAddr>().is_err()
-        && normalize(IdentifierType::Device, text, None).is_ok()
 }

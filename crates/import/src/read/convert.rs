@@ -13,7 +13,7 @@ use super::{
         DateError, is_no_expiry_text, is_truncated_last_date, parse_former_timestamp,
         parse_timestamp, parse_with_former_zone,
     },
-    derived_ids::derive_report_id,
+    derived_ids::{derive_alias_ids, derive_report_id},
     identifiers::RowIdentifiers,
     neighbors::NEIGHBOR_CAUSE,
     report_id::{check_report_id, is_marker, may_be_marker},
@@ -45,6 +45,8 @@ pub(super) struct RowValues {
     /// The elements of a JSON row's `identifiers`.
     pub nested: Vec<RowValues>,
     pub is_amount_json_number: bool,
+    /// Whether a column, which need not be read, says that the row's Pix key is a phone number.
+    pub has_phone_key: bool,
     /// Whether the row is from an export, so that its ID, identifiers and currency
     /// mean what they mean to the API, even if they look missing or damaged.
     pub is_exact: bool,
@@ -139,6 +141,7 @@ impl RowValues {
             identifiers.cause_if_new = Some(format!("{error}; {REBUILD_ADVICE}"));
         }
         let (mut former_report_id, mut misread_report_ids) = (None, Vec::new());
+        let (mut alias_ids, mut has_former_device_form) = (Vec::new(), false);
         if let Some(mut version_1) = identifiers.version_1 {
             let content = self.apply_former_readings(&report, options);
             if !version_1.is_empty() && !identifiers.java_addresses.is_empty() {
@@ -157,6 +160,9 @@ impl RowValues {
                 misread_report_ids.push(derive_report_id(&content, version_1.clone()));
                 misread_report_ids.extend(former_report_id.take());
             }
+            has_former_device_form =
+                (version_1.iter()).any(|form| form.resolve_device_form().is_some());
+            alias_ids = derive_alias_ids(&report, &version_1);
             report.report_id = derive_report_id(&report, version_1);
         }
         let dropped_cells = (identifiers.invalid.into_iter())
@@ -172,6 +178,9 @@ impl RowValues {
             unmapped_report_ids: self.derive_unmapped_ids(line, options),
             is_former_id_shared: false,
             spelling_ids: Vec::new(),
+            alias_ids,
+            has_former_device_form,
+            has_spelling_id: false,
             misread_report_ids,
             cause_if_new: identifiers.cause_if_new,
         })
@@ -191,7 +200,12 @@ impl RowValues {
             match role.map(str::to_ascii_lowercase).as_deref() {
                 None | Some("suspect") => {}
                 Some("victim") => identifiers.victims.extend(identifiers.valid.drain(start..)),
-                Some(_) => return Err(format!("{}: expected suspect or victim", Field::Role)),
+                Some(_) => {
+                    return Err(format!(
+                        "{}: expected suspect or victim; to report every identifier, pass --column ignore=NAME with the column's name, such as role",
+                        Field::Role
+                    ));
+                }
             }
         }
         Ok(identifiers)

@@ -2,15 +2,15 @@
 
 use std::sync::LazyLock;
 
-use nilhaven_identifier::{IdentifierType, normalize};
+use nilhaven_identifier::{IdentifierType, is_device_description, normalize};
 use regex::Regex;
 
 use super::{
     DecimalSeparator, Field,
+    columns::is_same_name,
     csv_layout::CsvLayout,
     csv_records::Record,
-    device_descriptions::is_device_description,
-    device_format::{compile_pattern, is_text},
+    device_format::{compile_pattern, find_series, is_text},
 };
 
 static TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| {
@@ -154,6 +154,9 @@ impl CsvLayout {
         if record.is_unterminated && record.has_odd_quote_count {
             return Some("the file ends inside a quoted cell; it may be truncated".to_owned());
         }
+        if self.has_shifted_device(record) {
+            return Some("the row has a device like the ID before it, and another ID after it; check for an unquoted delimiter, or pass --device-pattern if the device is right".to_owned());
+        }
         // Spreadsheets omit trailing empty cells, so a short row needs a second sign of damage.
         if cells.len() >= column_count {
             None
@@ -168,6 +171,38 @@ impl CsvLayout {
         } else {
             None
         }
+    }
+
+    /// Returns whether a device may be the last element of a list in the previous column, as `c-2` in `c-1,c-2,d-1`.
+    fn has_shifted_device(&self, record: &Record) -> bool {
+        let get_ignored_id = |index: usize| {
+            let text = record.get_text(index);
+            let is_id =
+                text.contains(char::is_numeric) && !text.contains([' ', '@']) && !is_text(text);
+            (self.fields.get(index) == Some(&None) && is_id).then_some(text)
+        };
+        let is_shifted = |(index, device): (usize, &str)| {
+            let Some(previous) = index.checked_sub(1).and_then(get_ignored_id) else {
+                return false;
+            };
+            // Random IDs share their first letters, or their length, by chance.
+            let series = find_series(device).filter(|series| {
+                series.contains(char::is_alphabetic)
+                    && device[series.len()..]
+                        .trim_start_matches(['-', '_'])
+                        .parse::<u64>()
+                        .is_ok()
+            });
+            let is_mapped = (self.options.columns.iter())
+                .any(|mapping| is_same_name(&mapping.column, &self.header[index]));
+            series.is_some()
+                && find_series(previous) == series
+                && get_ignored_id(index + 1).is_some_and(|next| find_series(next) != series)
+                && !is_mapped
+                && !record.is_quoted(index)
+                && !record.is_quoted(index - 1)
+        };
+        self.options.device_pattern.is_none() && self.list_devices(record).any(is_shifted)
     }
 
     /// Returns whether the amount of `record` may continue in the next cell, as `1,250.50` and `12,50` do.

@@ -13,7 +13,7 @@ use super::{
     csv_header::{DELIMITERS, Header, has_data_character},
     csv_records::Record,
     device_format::{DATE, DeviceFormat, compile_pattern, is_text},
-    identifiers::RowIdentifiers,
+    identifiers::{RowIdentifiers, is_phone_key_type},
     parse_timestamp,
     unmapped_reading::resolve_unmapped_column,
 };
@@ -248,6 +248,8 @@ impl CsvLayout {
             values.insert(field, record.get_text(index), record.is_quoted(index));
         }
         values.unmapped_cells = std::mem::take(&mut values.cells);
+        values.has_phone_key = (self.header.iter().enumerate())
+            .any(|(index, name)| is_phone_key_type(name, record.get_text(index)));
         values.cells.reserve(self.fields.iter().flatten().count());
         for (index, field) in self.fields.iter().enumerate() {
             if let Some(field) = field.filter(is_needed) {

@@ -40,8 +40,6 @@ pub(super) struct CsvRows {
     next_record: Option<DataRecord>,
     /// The line of the previous record, if that may be a header without a known name.
     possible_header_line: Option<u64>,
-    /// The columns of which the survey needs more values.
-    sampled_columns: Vec<usize>,
 }
 
 impl CsvRows {
@@ -81,7 +79,6 @@ impl CsvRows {
         };
         Ok(Self {
             records: RecordReader::new(input, header.delimiter),
-            sampled_columns: (0..layout.header.len()).collect(),
             layout,
             header_line: line,
             has_rejections,
@@ -155,11 +152,16 @@ impl CsvRows {
         Ok(is_header)
     }
 
-    fn sample_columns(&mut self, record: &Record) {
-        if !self.sampled_columns.is_empty() {
-            let (samples, header) = (&mut self.survey.lock().samples, &self.layout.header);
-            (self.sampled_columns)
-                .retain(|&index| samples.add_value(&header[index], record.get_text(index)));
+    fn sample_columns(&self, record: &Record) {
+        let (mut survey, layout) = (self.survey.lock(), &self.layout);
+        if survey.is_sampling && !self.has_json_rows {
+            let cells = (layout.header.iter().zip(&layout.fields).enumerate())
+                .map(|(index, (name, field))| (&**name, *field, record.get_text(index)));
+            (survey.samples).add_row(
+                cells,
+                || layout.map_cells(record, |_| true),
+                &layout.options,
+            );
         }
     }
 

@@ -104,6 +104,33 @@ fn may_affect_other_rows(Cell { field, text, .. }: &Cell) -> bool {
     })
 }
 
+/// Returns the spelling IDs that `report` had if an earlier file spelled its `identifiers`, which are
+/// forms of version 1, as their common aliases.
+pub(super) fn derive_alias_ids(
+    report: &ValidReport,
+    identifiers: &[NormalizedIdentifier],
+) -> Vec<String> {
+    /// Bounds the lookups for one row. Beyond it, only one identifier is respelled at a time.
+    const MAX_COMBINATIONS: usize = 16;
+    let mut respellings = Vec::<Vec<NormalizedIdentifier>>::new();
+    for (index, identifier) in identifiers.iter().enumerate() {
+        let aliases = identifier.list_aliases();
+        let earlier_count = match (respellings.len() + 1) * (aliases.len() + 1) {
+            ..=MAX_COMBINATIONS => respellings.len(),
+            _ => 0,
+        };
+        for alias in aliases {
+            let mut bases = respellings[..earlier_count].to_vec();
+            bases.push(identifiers.to_vec());
+            for base in &mut bases {
+                base[index] = alias.clone();
+            }
+            respellings.append(&mut bases);
+        }
+    }
+    Vec::from_iter((respellings.into_iter()).map(|forms| derive_report_id(report, forms)))
+}
+
 /// Hashes the canonical content, so that every spelling of a row gets the same ID in every file.
 /// The input is pinned by a test: changing it would count imported reports twice. If a canonical form
 /// changes, the ID under the previous form must become a spelling ID.

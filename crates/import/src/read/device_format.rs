@@ -148,7 +148,7 @@ fn get_layout(device: &str) -> String {
 }
 
 /// Returns what the IDs of one series share: the `dev` of `dev1`, the `fp_` of `fp_qa`, or a number's length.
-fn find_series(device: &str) -> Option<String> {
+pub(super) fn find_series(device: &str) -> Option<String> {
     if device.len() >= MIN_NUMBER_DIGITS && device.bytes().all(|byte| byte.is_ascii_digit()) {
         return Some(device.len().to_string());
     }

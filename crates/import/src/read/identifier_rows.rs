@@ -6,8 +6,8 @@ use jiff::Timestamp;
 use nilhaven_api::{Category, NormalizedIdentifier};
 
 use super::{
-    ReadOptions, ReportReader, Row, SkippedRows, convert::NO_IDENTIFIER_CAUSE,
-    identifiers::RowIdentifiers,
+    Field, InputFile, Purpose, ReadOptions, ReportReader, Row, SkippedRows,
+    columns::resolve_column, convert::NO_IDENTIFIER_CAUSE, identifiers::RowIdentifiers,
 };
 use crate::ImportError;
 
@@ -38,11 +38,14 @@ impl IdentifierReader {
             skip_invalid: true,
             ..options
         };
-        let open_reader = || ReportReader::open_rows(path, options.clone(), |_| true);
+        let input = InputFile::new(path)?;
+        let open_reader = || ReportReader::open_rows(&input, options.clone(), |_| true);
         let mut first_pass = open_reader()?;
+        first_pass.survey.lock().is_sampling = true;
         let row_count = (first_pass.rows).try_fold(0, |count, row| row.map(|_| count + 1))?;
         let survey = first_pass.survey.lock();
-        (survey.samples.check_columns(&options)).map_err(ImportError::InvalidMapping)?;
+        (survey.samples.check_columns(&options, Purpose::Screening))
+            .map_err(ImportError::InvalidMapping)?;
         let mut reader = open_reader()?;
         reader.skipped_rows = survey.skipped.clone();
         if let Some(keys) = survey.describe_keys(&options.columns) {
@@ -66,6 +69,20 @@ impl IdentifierReader {
     /// Returns the number of all other rows.
     pub fn row_count(&self) -> u64 {
         self.row_count
+    }
+
+    /// Returns the indexes of the columns that do not spell an identifier.
+    pub(crate) fn list_other_columns(&self) -> Vec<usize> {
+        let ReportReader {
+            header, options, ..
+        } = &self.reader;
+        let is_spelling = |field: Field| {
+            field.has_identifier_part() || matches!(field, Field::Type | Field::Country)
+        };
+        let is_other = |index: &usize| {
+            !resolve_column(&header[*index], &options.columns).is_some_and(is_spelling)
+        };
+        (0..header.len()).filter(is_other).collect()
     }
 
     /// Returns the next row that starts after `line`.

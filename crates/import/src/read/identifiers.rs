@@ -1,18 +1,18 @@
 //! Reads the identifiers of a row.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::LazyLock};
 
 use nilhaven_identifier::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier, Rules, UnknownIdentifierType,
     is_missing_value, normalize,
 };
+use regex::Regex;
 
 use super::{
     Field, ReadOptions,
     columns::BANK_CODES,
     convert::{Cell, REBUILD_ADVICE, RowValues},
-    device_descriptions::is_device_description,
-    device_format::is_serialized_value,
+    device_format::{compile_pattern, is_serialized_value},
 };
 
 /// The number of significant digits that a spreadsheet keeps.
@@ -127,15 +127,24 @@ impl RowValues {
                     }
                 }
             })?;
+        // One in a hundred phone numbers has the check digits of a CPF.
+        if self.has_phone_key
+            && (identifier_type, identifier.identifier_type())
+                == (IdentifierType::Pix, IdentifierType::Cpf)
+        {
+            identifiers.formerly_valid_count += 1;
+            return Err(
+                "pix: the row says that the key is a phone number, which needs +55".to_owned(),
+            );
+        }
         identifiers.valid.push(identifier);
         Ok(())
     }
 
-    /// Applies the rules for devices that a file has, and the API does not.
+    /// Rejects a device that the options exclude, or that the file's writer may have altered.
     fn check_device(&self, cell: &Cell, options: &ReadOptions) -> Result<(), String> {
         match &options.device_pattern {
             Some(pattern) if !pattern.0.is_match(&cell.text) => Err("the value does not match --device-pattern".to_owned()),
-            None if !self.has_export_header && is_device_description(&cell.text) => Err("the value names a build, model or browser, which many devices share; pass --device-pattern if it is an ID".to_owned()),
             None if !self.has_export_header && is_serialized_value(&cell.text) => Err("the value has brackets, quotes or a key around an ID; remove them, or pass --device-pattern if queries have them too".to_owned()),
             _ => cell.check_not_rounded(),
         }
@@ -184,6 +193,28 @@ impl Cell {
             false => Ok(()),
         }
     }
+}
+
+/// Returns whether `text`, in the column `name`, says that a Pix key is a phone number.
+pub(super) fn is_phone_key_type(name: &str, text: &str) -> bool {
+    const PHONE_TYPES: [&str; 9] = [
+        "phone",
+        "phone_number",
+        "telefone",
+        "celular",
+        "telefone celular",
+        "mobile",
+        "fone",
+        "tel",
+        "cellphone",
+    ];
+    static KEY_TYPE_NAME: LazyLock<Regex> = LazyLock::new(|| {
+        compile_pattern(
+            r"(?i)(key|chave|pix).*(type|tipo|kind)|(type|tipo|tp).*(key|chave|pix)|^\W*(type|tipo)\W*$",
+        )
+    });
+    (PHONE_TYPES.iter()).any(|known| known.eq_ignore_ascii_case(text))
+        && KEY_TYPE_NAME.is_match(name)
 }
 
 /// The node gets the canonical value and checks it as new input, which can fail where `value` passed.

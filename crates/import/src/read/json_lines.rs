@@ -29,8 +29,9 @@ struct Chunk {
 type ParsedChunk = (Vec<Result<Row, ImportError>>, SharedSurvey);
 
 impl Chunk {
-    fn parse_rows(self, options: &ReadOptions) -> ParsedChunk {
+    fn parse_rows(self, options: &ReadOptions, is_sampling: bool) -> ParsedChunk {
         let survey = SharedSurvey::default();
+        survey.lock().is_sampling = is_sampling;
         let parse_line = |(bytes, line): (&[u8], u64)| {
             let (text, is_utf8) = match str::from_utf8(bytes) {
                 Ok(text) => (text.into(), true),
@@ -115,8 +116,9 @@ impl Iterator for JsonRows {
                 && let Some(chunk) = self.read_chunk()
             {
                 let (options, (sender, receiver)) = (self.options.clone(), mpsc::channel());
+                let is_sampling = self.survey.lock().is_sampling;
                 // The send fails only if the reader has been dropped.
-                rayon::spawn(move || drop(sender.send(chunk.parse_rows(&options))));
+                rayon::spawn(move || drop(sender.send(chunk.parse_rows(&options, is_sampling))));
                 self.pending_chunks.push_back(receiver);
             }
             let parsed = self.pending_chunks.pop_front()?.recv();

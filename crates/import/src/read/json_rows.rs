@@ -1,6 +1,6 @@
 //! JSON Lines input: report bodies of the HTTP API, or flat objects with the keys of a CSV header.
 
-use std::{fmt, sync::LazyLock};
+use std::{borrow::Cow, fmt, sync::LazyLock};
 
 use regex::Regex;
 use serde::{
@@ -13,13 +13,16 @@ use super::{
     Field, ReadOptions,
     columns::{check_unique, is_same_name, resolve_column},
     convert::RowValues,
+    identifiers::is_phone_key_type,
+    roles::is_role_entry,
     survey::{SharedSurvey, Survey},
     unmapped_reading::resolve_unmapped_column,
 };
 use crate::export::is_exported_line;
 
 pub(super) const IDENTIFIERS_KEY: &str = "identifiers";
-const MAX_SAMPLE_DEPTH: usize = 3;
+/// Bounds the work for a line, whose text is parsed again at each depth.
+const MAX_NESTING_DEPTH: usize = 12;
 
 /// A key with a complete string or integer, in a line that is not valid JSON.
 static ENTRY: LazyLock<Regex> = LazyLock::new(|| {
@@ -66,8 +69,11 @@ pub(super) fn parse_json_row(
         options,
         survey: &mut survey.lock(),
         is_exact: is_utf8 && is_exported_line(text),
+        sampled_cells: Vec::new(),
     };
     let mut values = mapper.map_object(&object, false);
+    let cells = (mapper.sampled_cells.iter()).map(|(name, field, text)| (&**name, *field, &**text));
+    (mapper.survey.samples).add_row(cells, || values.clone(), options);
     values.defect =
         (values.defect.take()).or_else(|| check_nested_defaults(&values, options).err());
     values
@@ -123,6 +129,8 @@ struct ObjectMapper<'a> {
     options: &'a ReadOptions,
     survey: &'a mut Survey,
     is_exact: bool,
+    /// The name, the field and the text of each value, if the survey takes samples.
+    sampled_cells: Vec<(String, Option<Field>, String)>,
 }
 
 impl ObjectMapper<'_> {
@@ -150,8 +158,9 @@ impl ObjectMapper<'_> {
                 false => Ok(()),
             };
             let mut is_ignored = false;
-            let is_victim_role = is_nested && key == "role" && value.get() == r#""victim""#;
-            let field = resolve_column(key, mappings).or(is_victim_role.then_some(Field::Role));
+            let is_role = is_nested && is_role_entry(key, value.get(), self.options);
+            let field = resolve_column(key, mappings).or(is_role.then_some(Field::Role));
+            let is_container = value.get().starts_with(['{', '[']);
             let result = if !is_nested && is_same_name(key, IDENTIFIERS_KEY) {
                 check_first_occurrence().and(self.map_identifiers(value, &mut values))
             } else if is_nested
@@ -161,46 +170,98 @@ impl ObjectMapper<'_> {
                 Err(format!(
                     "expires_at: the value cannot apply to one element of {IDENTIFIERS_KEY}; put it in the row"
                 ))
+            } else if is_role && !value.get().starts_with('"') && value.get() != "null" {
+                // An import rejects it, and a screening needs no role.
+                values.insert(Field::Role, value.get(), false);
+                Ok(())
             } else if let Some(field) =
                 field.filter(|field| !is_nested || is_part_of_identifier(*field))
             {
                 fields.push(field);
-                check_first_occurrence().and(insert_value(&mut values, field, value))
+                let name = match is_nested && self.survey.is_sampling {
+                    true => Cow::Owned(format!("{IDENTIFIERS_KEY}[].{key}")),
+                    false => Cow::Borrowed(&**key),
+                };
+                check_first_occurrence().and(self.map_value(&name, Some(field), value, &mut values))
             } else if is_same_name(key, "state") && value.get() == r#""retracted""# {
                 Err("state: the report was retracted".to_owned())
             } else {
                 is_ignored = true;
-                Ok(())
+                match (is_nested, is_container) {
+                    (true, _) => Ok(()),
+                    (false, true) => self.map_container(key, value, &mut values, &mut fields),
+                    (false, false) => self.map_value(key, None, value, &mut values),
+                }
             };
             self.survey.add_key(key, is_nested, is_ignored);
-            if !is_nested && (is_ignored || field.is_some()) {
-                self.sample_value(key, value, MAX_SAMPLE_DEPTH);
-            }
             values.defect = values.defect.or(result.err());
         }
         values.defect = values.defect.or(check_unique(&fields).err());
         values
     }
 
-    /// Adds the strings of `value` to the samples. Those of an object are named like `payee.iban`.
-    fn sample_value(&mut self, name: &str, value: &RawValue, depth: usize) {
+    /// Reads `value` as `field`. An identifier's field also takes an array.
+    fn map_value(
+        &mut self,
+        name: &str,
+        field: Option<Field>,
+        value: &RawValue,
+        values: &mut RowValues,
+    ) -> Result<(), String> {
         let text = value.get();
-        match text.as_bytes()[0] {
-            b'{' | b'[' if depth == 0 => {}
-            b'{' => {
-                for (key, value) in
-                    serde_json::from_str(text).map_or(Vec::new(), |Object(entries)| entries)
-                {
-                    self.sample_value(&format!("{name}.{key}"), value, depth - 1);
-                }
+        if matches!(field, Some(Field::Identifier(_))) && text.starts_with('[') {
+            for element in serde_json::from_str::<Vec<&RawValue>>(text).unwrap_or_default() {
+                self.map_scalar(name, field, element, values)?;
             }
-            b'[' => {
-                for value in serde_json::from_str::<Vec<&RawValue>>(text).unwrap_or_default() {
-                    self.sample_value(name, value, depth - 1);
-                }
-            }
-            _ => _ = self.survey.samples.add_value(name, text.trim_matches('"')),
+            return Ok(());
         }
+        self.map_scalar(name, field, value, values)
+    }
+
+    fn map_scalar(
+        &mut self,
+        name: &str,
+        field: Option<Field>,
+        value: &RawValue,
+        values: &mut RowValues,
+    ) -> Result<(), String> {
+        let text = value.get();
+        values.has_phone_key |= is_phone_key_type(name, text.trim_matches('"'));
+        if self.survey.is_sampling {
+            let text = serde_json::from_str(text).unwrap_or_else(|_| text.to_owned());
+            self.sampled_cells.push((name.to_owned(), field, text));
+        }
+        field.map_or(Ok(()), |field| insert_value(values, field, value))
+    }
+
+    /// Reads the values in the object or array `container` that `--column` names like `payee.iban`.
+    fn map_container(
+        &mut self,
+        key: &str,
+        container: &RawValue,
+        values: &mut RowValues,
+        fields: &mut Vec<Field>,
+    ) -> Result<(), String> {
+        let mappings = &self.options.columns;
+        if mappings.is_empty() && !self.survey.is_sampling {
+            return Ok(());
+        }
+        let is_mapped =
+            |name: &str| (mappings.iter()).any(|mapping| is_same_name(&mapping.column, name));
+        let mut leaves = Vec::new();
+        list_leaves(key.to_owned(), container, MAX_NESTING_DEPTH, &mut leaves);
+        for (name, value) in leaves {
+            let mut parents = name.match_indices('.').map(|(index, _)| &name[..index]);
+            if is_mapped(&name) {
+                let field = resolve_column(&name, mappings);
+                fields.extend(field);
+                self.survey.add_key(&name, false, field.is_none());
+                self.map_scalar(&name, field, value, values)?;
+            } else if !parents.any(is_mapped) {
+                self.map_scalar(&name, None, value, values)?;
+            }
+        }
+        Ok(())
     }
 
     fn map_identifiers(&mut self, array: &RawValue, values: &mut RowValues) -> Result<(), String> {
@@ -215,6 +276,31 @@ impl ObjectMapper<'_> {
             values.nested.push(nested);
         }
         Ok(())
+    }
+}
+
+/// Appends the scalars in `value`, each with the path of its keys.
+fn list_leaves<'a>(
+    name: String,
+    value: &'a RawValue,
+    depth: usize,
+    leaves: &mut Vec<(String, &'a RawValue)>,
+) {
+    let text = value.get();
+    match text.as_bytes()[0] {
+        b'{' if depth > 0 => {
+            for (key, value) in
+                serde_json::from_str(text).map_or(Vec::new(), |Object(entries)| entries)
+            {
+                list_leaves(format!("{name}.{key}"), value, depth - 1, leaves);
+            }
+        }
+        b'[' if depth > 0 => {
+            for value in serde_json::from_str::<Vec<&RawValue>>(text).unwrap_or_default() {
+                list_leaves(name.clone(), value, depth - 1, leaves);
+            }
+        }
+        _ => leaves.push((name, value)),
     }
 }
 

@@ -3,6 +3,8 @@
 mod amount;
 mod category;
 mod column_choice;
+mod column_content;
+mod column_samples;
 mod columns;
 mod convert;
 mod csv_defects;
@@ -12,29 +14,26 @@ mod csv_records;
 mod csv_rows;
 mod date;
 mod derived_ids;
-mod device_descriptions;
 mod device_format;
 mod identifier_rows;
 mod identifiers;
+mod input_file;
 mod json_lines;
 mod json_rows;
 mod neighbors;
 mod options;
 mod rejected_rows;
 mod report_id;
+mod roles;
 mod split_reports;
 mod survey;
 mod unmapped_reading;
 
 use std::{
-    fs::File,
     io::{BufRead, BufReader, Cursor, Read},
     iter::Peekable,
     path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::AtomicU64},
 };
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -50,13 +49,13 @@ pub use self::{
     options::{DateOrder, DecimalSeparator, Format, ReadOptions},
     survey::SkippedRows,
 };
+use self::{
+    column_choice::Purpose, convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows,
+    derived_ids::DerivedIds, input_file::InputFile, json_lines::JsonRows,
+    neighbors::NeighborSurvey, split_reports::SplitReports, survey::SharedSurvey,
+};
 pub(crate) use self::{
     convert::OMITTED_ID_CAUSE, csv_records::RecordReader, identifier_rows::IdentifierRow,
-};
-use self::{
-    convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows, derived_ids::DerivedIds,
-    json_lines::JsonRows, neighbors::NeighborSurvey, split_reports::SplitReports,
-    survey::SharedSurvey,
 };
 use crate::{ImportError, backup_file::is_backup_header, rejections::REJECTION_COLUMNS};
 
@@ -101,6 +100,12 @@ pub struct ParsedReport {
     /// The IDs that releases up to 0.5.0 derived from the spellings of this content in the file,
     /// starting with the row's own. Empty if all equal the report's ID.
     pub spelling_ids: Vec<String>,
+    /// The IDs that those releases derived from common spellings that the file need not have.
+    pub(crate) alias_ids: Vec<String>,
+    /// Whether release 0.5.0 may have saved the row under its ID, with another form of a device.
+    pub(crate) has_former_device_form: bool,
+    /// Whether one of those releases has saved the row under its ID, so that other content is no conflict.
+    pub(crate) has_spelling_id: bool,
     /// The derived ID under which release 0.3.0 saved the row with `skip_invalid`, if it differs.
     pub former_report_id: Option<String>,
     /// Whether `former_report_id` is also the ID of another row of the file.
@@ -134,6 +139,7 @@ pub struct Rejection {
 /// Reads one input file. As an iterator it yields each report, or the rejections of its rows.
 pub struct ReportReader {
     rows: Peekable<RowIterator>,
+    pub(crate) input: InputFile,
     pub(crate) options: Arc<ReadOptions>,
     pub(crate) header: Vec<String>,
     column_summary: Option<String>,
@@ -156,14 +162,18 @@ impl ReportReader {
     /// find other headers, ignored keys and reports whose rows are not adjacent: once, or twice if
     /// an ID recurs or a row without one has a Java-form address.
     pub fn open(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
-        let open_reader = |is_needed| Self::open_rows(path, options.clone(), is_needed);
+        Self::open_input(&InputFile::new(path)?, options)
+    }
+
+    fn open_input(input: &InputFile, mut options: ReadOptions) -> Result<Self, ImportError> {
+        let open_reader = |is_needed| Self::open_rows(input, options.clone(), is_needed);
         let mut reader = open_reader(|_| true)?;
-        let metadata = path.metadata().map_err(ImportError::for_file(path))?;
-        if !metadata.is_file() {
+        let Some(input_bytes) = input.get_length() else {
             return Ok(reader);
-        }
+        };
         let id_reader = open_reader(|field| *field == Field::ReportId)?;
         let survey = id_reader.survey.clone();
+        survey.lock().is_sampling = true;
         let mut derived_ids = DerivedIds::default();
         let inspect_group = |group: &RowGroup| {
             reader.neighbors.add_group(group);
@@ -172,14 +182,21 @@ impl ReportReader {
         reader.split_reports = SplitReports::find(
             id_reader,
             || open_reader(|_| true),
-            metadata.len(),
+            input_bytes,
             inspect_group,
         )?;
         derived_ids.find_shared_ids(|| open_reader(|_| true))?;
         reader.derived_ids = Arc::new(derived_ids);
         let survey = survey.lock();
+        let inferred_mappings = survey.infer_mappings(&options);
+        if !inferred_mappings.is_empty() {
+            options.columns.extend(inferred_mappings);
+            return Self::open_input(input, options);
+        }
         if !reader.has_rejections {
-            (survey.samples.check_choices(&options)).map_err(ImportError::InvalidMapping)?;
+            (survey.samples.check_columns(&options, Purpose::Import))
+                .and_then(|()| survey.samples.check_roles(&options))
+                .map_err(ImportError::InvalidMapping)?;
         }
         reader.has_id_key = survey.has_id_key(&options.columns);
         reader.skipped_rows = survey.skipped.clone();
@@ -195,11 +212,11 @@ impl ReportReader {
 
     /// CSV columns whose field is not `is_needed` are ignored.
     fn open_rows(
-        path: &Path,
+        input_file: &InputFile,
         mut options: ReadOptions,
         is_needed: FieldFilter,
     ) -> Result<Self, ImportError> {
-        let file = File::open(path).map_err(ImportError::for_file(path))?;
+        let path = &*input_file.path;
         let bytes_read = Arc::new(AtomicU64::new(0));
         // UTF-8 is decoded per row, which tells invalid bytes from a real replacement character.
         let is_utf8 = options.encoding == encoding_rs::UTF_8;
@@ -208,10 +225,7 @@ impl ReportReader {
             .utf8_passthru(is_utf8)
             .strip_bom(true)
             .bom_override(true)
-            .build(CountingReader {
-                file,
-                bytes_read: bytes_read.clone(),
-            });
+            .build(input_file.open_reader(bytes_read.clone())?);
         let mut prefix = Vec::new();
         (text
             .by_ref()
@@ -221,6 +235,7 @@ impl ReportReader {
         // The file of rejected rows is imported with the options of the file that they came from.
         if prefix.starts_with(REJECTION_COLUMNS.join(",").as_bytes()) {
             (options.format, options.delimiter) = (Some(Format::Csv), Some(b','));
+            options.header_line = None;
         }
         let format = select_format(path, &prefix, &options)?;
 
@@ -246,6 +261,7 @@ impl ReportReader {
         };
         Ok(Self {
             rows: rows.peekable(),
+            input: input_file.clone(),
             options,
             header,
             column_summary,
@@ -360,17 +376,4 @@ fn select_format(path: &Path, prefix: &[u8], options: &ReadOptions) -> Result<Fo
         .format
         .or(Format::from_path(path))
         .unwrap_or(by_content))
-}
-
-struct CountingReader {
-    file: File,
-    bytes_read: Arc<AtomicU64>,
-}
-
-impl Read for CountingReader {
-    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        let length = self.file.read(buffer)?;
-        self.bytes_read.fetch_add(length as u64, Ordering::Relaxed);
-        Ok(length)
-    }
 }

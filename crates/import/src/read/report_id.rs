@@ -17,6 +17,7 @@ static NO_REFERENCE: LazyLock<Regex> = LazyLock::new(|| {
     let state = "provided|available|assigned|given|known|supplied|stated|used|angegeben|vorhanden|fournie?|renseignée?|disponible|disponibile|informado|aplica|opgegeven|beschikbaar\
         |avail|found|verfügbar|communiquée?|définie?|consta|asignar|indica[dt]o|presente|fornito|vantoepassing|angivet|oppgitt|podano|указан";
     let word = "pending|tb[acd]|todo|unassigned|unreferenced|default|dummy|placeholder|x{3,}|keine?|ohne|unbekannt|entfällt|inconnue?|aucune?|n[eé]ant|ningun[oa]|desconocid[oa]|nenhuma?|nessun[oa]|sconosciuto|onbekend|geen|nvt|brak|saknas|нет\
+        |ditt?o|dto|idem|ibid(em)?|same(as(above|before|previous))?|(as|see)(above|before|previous)|sieheoben|wieoben|同上\
         |unkn?|void|redacted|tobeconfirmed|tofollow|objectobject|[ekm]ref|norefno|leer|vide|okänd|ukendt|ukjent|tuntematon|neuvedeno|nincs|yok|bilinmiyor|отсутствует|なし|不明|无|無|없음|غيرمتوفر";
     compile_pattern(&format!(
         "^((({subject})?({negation})({subject}|{state})+)+|({subject})({negation})|{word})$"
@@ -36,6 +37,7 @@ pub(super) fn is_marker(text: &str) -> bool {
     let letters = text.replace(|c: char| !c.is_alphabetic(), "");
     letters.is_empty()
         || NO_REFERENCE.is_match(&letters)
+        || ["nc", "nd", "nr"].contains(&&*text)
         || [
             "k.a.", "k. a.", "n.v.", "n.n.", "o.a.", "n/c", "s/o", "n/d", "n/r", "s/n", "s/r",
             "s/ref", "б/н",
@@ -49,7 +51,6 @@ pub(super) fn may_be_marker(text: &str) -> bool {
     text.bytes().all(|byte| byte == b'0')
         // Sequential IDs reach shorter runs.
         || text.len() >= 5 && text.bytes().all(|byte| byte == b'9')
-        || ["NC", "ND", "NR"].contains(&text)
         || text.len() >= 3 && text.chars().all(is_word_character) && !has_random_letters(text)
 }
 

@@ -8,7 +8,7 @@ use strsim::normalized_damerau_levenshtein;
 
 use super::{
     ColumnMapping, Field,
-    column_choice::ColumnSamples,
+    column_samples::ColumnSamples,
     columns::{check_mappings, describe_column, is_same_name, resolve_column},
     json_rows::IDENTIFIERS_KEY,
 };
@@ -33,6 +33,8 @@ pub struct SkippedRows {
 #[derive(Default)]
 pub(super) struct Survey {
     pub skipped: SkippedRows,
+    /// Whether this pass fills `samples`.
+    pub is_sampling: bool,
     pub samples: ColumnSamples,
     keys: BTreeSet<String>,
     /// The ignored keys in the elements of `identifiers`.
@@ -71,6 +73,10 @@ impl Survey {
         self.samples.add_samples(&later.samples);
     }
 
+    pub fn has_identifiers_key(&self) -> bool {
+        (self.keys.iter()).any(|key| is_same_name(key, IDENTIFIERS_KEY))
+    }
+
     pub fn has_id_key(&self, mappings: &[ColumnMapping]) -> bool {
         (self.keys.iter()).any(|key| resolve_column(key, mappings) == Some(Field::ReportId))
     }
@@ -96,18 +102,22 @@ impl Survey {
             if *field == Some(Field::ReportId) {
                 return Err(cause);
             }
-            let may_be_meant = |key: &&String| {
-                resolve_column(key, mappings).is_none()
-                    && !mappings
-                        .iter()
-                        .any(|other| is_same_name(&other.column, key))
+            let may_be_meant = |key: &&str| {
+                !mappings
+                    .iter()
+                    .any(|other| is_same_name(&other.column, key))
                     && (Field::from_name(key) == *field
                         || normalized_damerau_levenshtein(
                             &key.to_lowercase(),
                             &column.to_lowercase(),
                         ) >= MIN_TYPO_SIMILARITY)
             };
-            if let Some(key) = keys.iter().find(may_be_meant) {
+            let ignored_samples =
+                (self.samples.iter()).filter(|(_, sample)| sample.field.is_none());
+            let mut ignored_keys = (keys.iter().map(String::as_str))
+                .filter(|key| resolve_column(key, mappings).is_none())
+                .chain(ignored_samples.map(|(name, _)| name));
+            if let Some(key) = ignored_keys.find(may_be_meant) {
                 return Err(format!("{cause}; map or ignore the key {key:?}"));
             }
         }

@@ -1,77 +1,208 @@
 //! Lists the rows of a result that differ from an earlier result.
+//!
+//! Rows of different customers can have the same identifiers, and so the same key. The other columns tell
+//! them apart, except those whose values change between screenings, such as a balance.
 
-use std::{fs::File, io::BufReader, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    hash::{BuildHasher, Hash},
+    io::{BufReader, Read, Write},
+    path::{Path, PathBuf},
+};
 
-use foldhash::HashMap;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use foldhash::{HashMap, quality::FixedState};
 
 use super::results::{PREVIOUS_COLUMNS, write_record};
 use crate::{AtomicFile, ImportError, read::RecordReader};
 
 /// The `verdict` and `flagged_by` of a row that nobody flags.
 const UNFLAGGED: [&str; 2] = ["clear", "0"];
+/// A spreadsheet saves a result with the delimiter of its locale.
+const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
+/// Bounds the memory for each flagged row.
+const MAX_COMPARED_COLUMNS: usize = 16;
+/// The number of keys whose rows show which columns change.
+const SAMPLE_KEYS: usize = 1_000;
+/// A column tells rows apart if at most one in this many rows has a new value, or only one row.
+const ROWS_PER_CHANGE: usize = 50;
 
-/// Reads a file that a screening has written.
-struct ResultReader {
-    records: RecordReader<BufReader<File>>,
+fn compute_hash(value: impl Hash) -> u64 {
+    FixedState::default().hash_one(value)
+}
+
+/// One row of a result.
+struct ResultRow<'a> {
+    cells: &'a [String],
+    key: &'a str,
+    /// Its `verdict` and `flagged_by`.
+    state: [&'a str; 2],
+    column_indexes: &'a [usize],
+}
+
+impl ResultRow<'_> {
+    /// Returns a hash for each of the compared columns.
+    fn hash_cells(&self) -> Vec<u64> {
+        Vec::from_iter(
+            (self.column_indexes.iter()).map(|index| compute_hash(self.cells[*index].trim())),
+        )
+    }
+}
+
+/// A file that a screening has written.
+struct ResultFile {
+    path: PathBuf,
+    delimiter: u8,
     header: Vec<String>,
     /// The indexes of `key`, `verdict` and `flagged_by`.
     indexes: [usize; 3],
 }
 
-impl ResultReader {
+impl ResultFile {
     fn open(path: &Path) -> Result<Self, ImportError> {
-        let file = File::open(path).map_err(ImportError::for_file(path))?;
-        let mut records = RecordReader::new(BufReader::new(file), b',');
-        let header = records.read_record()?.unwrap_or_default().cells;
-        let find_column = |name| header.iter().position(|other| other == name);
-        let names = ["key", "verdict", "flagged_by", PREVIOUS_COLUMNS[0]];
-        // A file of changes lacks the unchanged rows, which would all be listed as changed.
-        let [Some(key), Some(verdict), Some(flagged_by), None] = names.map(find_column) else {
-            return Err(ImportError::NotScreeningResult {
-                path: path.to_owned(),
-                line: 1,
-            });
-        };
-        Ok(Self {
-            records,
-            header,
-            indexes: [key, verdict, flagged_by],
+        for delimiter in DELIMITERS {
+            let header = open_records(path, delimiter)?.read_record()?;
+            let header = header.unwrap_or_default().cells;
+            let find_column = |name| header.iter().position(|other| other == name);
+            let names = ["key", "verdict", "flagged_by", PREVIOUS_COLUMNS[0]];
+            // A file of changes lacks the unchanged rows, which would all be listed as changed.
+            if let [Some(key), Some(verdict), Some(flagged_by), None] = names.map(find_column) {
+                return Ok(Self {
+                    path: path.to_owned(),
+                    delimiter,
+                    header,
+                    indexes: [key, verdict, flagged_by],
+                });
+            }
+        }
+        Err(ImportError::NotScreeningResult {
+            path: path.to_owned(),
+            line: 1,
         })
     }
 
-    /// Calls `handle_row` with the cells of each row, its key, and its `verdict` and `flagged_by`.
+    fn find_column(&self, name: &str) -> Option<usize> {
+        (self.header.iter()).position(|other| other.trim() == name.trim())
+    }
+
+    /// Calls `handle_row` for each row. `columns` are the names of the compared columns.
     fn read_rows(
-        mut self,
-        path: &Path,
-        mut handle_row: impl FnMut(&[String], &str, [&str; 2]) -> Result<(), ImportError>,
+        &self,
+        columns: &[String],
+        mut handle_row: impl FnMut(ResultRow) -> Result<(), ImportError>,
     ) -> Result<(), ImportError> {
-        while let Some(record) = self.records.read_record()? {
+        let column_indexes = Vec::from_iter(columns.iter().flat_map(|name| self.find_column(name)));
+        let mut records = open_records(&self.path, self.delimiter)?;
+        records.read_record()?;
+        while let Some(record) = records.read_record()? {
+            if record.cells.iter().all(String::is_empty) {
+                continue;
+            }
             if record.cells.len() != self.header.len() {
                 return Err(ImportError::NotScreeningResult {
-                    path: path.to_owned(),
+                    path: self.path.clone(),
                     line: record.line,
                 });
             }
             let [key, verdict, flagged_by] = self.indexes.map(|index| record.cells[index].as_str());
-            handle_row(&record.cells, key, [verdict, flagged_by])?;
+            handle_row(ResultRow {
+                cells: &record.cells,
+                key,
+                state: [verdict, flagged_by],
+                column_indexes: &column_indexes,
+            })?;
         }
         Ok(())
     }
 }
 
-/// The `verdict` and `flagged_by` of each key that was not [`UNFLAGGED`].
-pub(super) struct EarlierResult(HashMap<String, [String; 2]>);
+fn open_records(
+    path: &Path,
+    delimiter: u8,
+) -> Result<RecordReader<BufReader<impl Read>>, ImportError> {
+    let file = File::open(path).map_err(ImportError::for_file(path))?;
+    let text = DecodeReaderBytesBuilder::new()
+        .utf8_passthru(true)
+        .strip_bom(true)
+        .build(file);
+    Ok(RecordReader::new(BufReader::new(text), delimiter))
+}
+
+/// The cell hashes of the rows with the lowest keys, or `None` for a key that several rows have.
+#[derive(Default)]
+struct KeySample(BTreeMap<String, Option<Vec<u64>>>);
+
+impl KeySample {
+    fn add_row(&mut self, row: &ResultRow) {
+        if let Some(hashes) = self.0.get_mut(row.key) {
+            *hashes = None;
+        } else if self.0.len() < SAMPLE_KEYS
+            || self
+                .0
+                .keys()
+                .next_back()
+                .is_some_and(|last| row.key < last.as_str())
+        {
+            self.0.insert(row.key.to_owned(), Some(row.hash_cells()));
+        }
+        if self.0.len() > SAMPLE_KEYS {
+            self.0.pop_last();
+        }
+    }
+
+    /// Returns the positions, among `column_count` compared columns, of those that rarely differ in `later`.
+    fn find_stable_columns(&self, later: &Self, column_count: usize) -> Vec<usize> {
+        let pairs = Vec::from_iter(
+            (self.0.iter())
+                .filter_map(|(key, hashes)| hashes.as_ref().zip(later.0.get(key)?.as_ref())),
+        );
+        let is_stable = |index: &usize| {
+            let changes = pairs
+                .iter()
+                .filter(|(earlier, later)| earlier[*index] != later[*index]);
+            changes.count() <= (pairs.len() / ROWS_PER_CHANGE).max(1)
+        };
+        (0..column_count).filter(is_stable).collect()
+    }
+}
+
+/// The rows of one key that were not [`UNFLAGGED`].
+struct EarlierRows {
+    state: [String; 2],
+    cell_hashes: Vec<Vec<u64>>,
+}
+
+pub(super) struct EarlierResult {
+    /// The columns that both results have, and that spell no identifier.
+    columns: Vec<String>,
+    rows: HashMap<String, EarlierRows>,
+    sample: KeySample,
+}
 
 impl EarlierResult {
-    pub fn load(path: &Path) -> Result<Self, ImportError> {
-        let mut states = HashMap::default();
-        ResultReader::open(path)?.read_rows(path, |_, key, state| {
-            if state != UNFLAGGED {
-                states.insert(key.to_owned(), state.map(str::to_owned));
+    /// `columns` are the names of the new result's input columns that spell no identifier.
+    pub fn load(path: &Path, columns: impl Iterator<Item = String>) -> Result<Self, ImportError> {
+        let file = ResultFile::open(path)?;
+        let columns = columns.filter(|name| file.find_column(name).is_some());
+        let columns = Vec::from_iter(columns.take(MAX_COMPARED_COLUMNS));
+        let (mut rows, mut sample) = (HashMap::default(), KeySample::default());
+        file.read_rows(&columns, |row| {
+            sample.add_row(&row);
+            if row.state != UNFLAGGED {
+                let earlier = (rows.entry(row.key.to_owned())).or_insert_with(|| EarlierRows {
+                    state: row.state.map(str::to_owned),
+                    cell_hashes: Vec::new(),
+                });
+                earlier.cell_hashes.push(row.hash_cells());
             }
             Ok(())
         })?;
-        Ok(Self(states))
+        Ok(Self {
+            columns,
+            rows,
+            sample,
+        })
     }
 
     /// Writes the changed rows of the result at `result_path` to `changes_path`, and returns their number.
@@ -79,25 +210,55 @@ impl EarlierResult {
         &self,
         result_path: &Path,
         changes_path: &Path,
+        byte_order_mark: &str,
     ) -> Result<u64, ImportError> {
-        let reader = ResultReader::open(result_path)?;
+        let result = ResultFile::open(result_path)?;
+        let (mut sample, mut later_rows) = (KeySample::default(), Vec::new());
+        result.read_rows(&self.columns, |row| {
+            sample.add_row(&row);
+            if let Some((key, _)) = self.rows.get_key_value(row.key) {
+                later_rows.push((key, row.hash_cells()));
+            }
+            Ok(())
+        })?;
+        let stable_columns = self.sample.find_stable_columns(&sample, self.columns.len());
+        let identify_row = |key: &str, hashes: &[u64]| {
+            compute_hash((
+                key,
+                Vec::from_iter(stable_columns.iter().map(|index| hashes[*index])),
+            ))
+        };
+        // If rows that nothing tells apart have become more, any of them may be the new one.
+        let mut growths = HashMap::<u64, i64>::default();
+        for (key, hashes) in later_rows {
+            *growths.entry(identify_row(key, &hashes)).or_default() += 1;
+        }
+        for (key, earlier) in &self.rows {
+            for hashes in &earlier.cell_hashes {
+                *growths.entry(identify_row(key, hashes)).or_default() -= 1;
+            }
+        }
+
         let mut file = AtomicFile::create(changes_path)?;
+        (file.write_all(byte_order_mark.as_bytes()))
+            .map_err(ImportError::for_file(changes_path))?;
         let mut write_row = |cells: &[String], previous: [&str; 2]| {
             write_record(&mut file, cells.iter().map(String::as_str).chain(previous))
                 .map_err(ImportError::for_file(changes_path))
         };
-        write_row(&reader.header, PREVIOUS_COLUMNS)?;
+        write_row(&result.header, PREVIOUS_COLUMNS)?;
         let mut change_count = 0;
-        reader.read_rows(result_path, |cells, key, state| {
-            let previous = self
-                .0
-                .get(key)
-                .map(|previous| previous.each_ref().map(String::as_str));
-            if state == previous.unwrap_or(UNFLAGGED) {
+        result.read_rows(&self.columns, |row| {
+            // A row that is no longer flagged is listed even if its other cells have changed.
+            let is_new =
+                || row.state != UNFLAGGED && growths[&identify_row(row.key, &row.hash_cells())] > 0;
+            let previous = (self.rows.get(row.key).filter(|_| !is_new()))
+                .map(|earlier| earlier.state.each_ref().map(String::as_str));
+            if row.state == previous.unwrap_or(UNFLAGGED) {
                 return Ok(());
             }
             change_count += 1;
-            write_row(cells, previous.unwrap_or_default())
+            write_row(row.cells, previous.unwrap_or_default())
         })?;
         file.commit()?;
         Ok(change_count)

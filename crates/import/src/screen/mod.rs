@@ -19,7 +19,10 @@ use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
 
 use self::{
-    changes::EarlierResult, checkpoint::Checkpoint, querier::Querier, results::ResultWriter,
+    changes::EarlierResult,
+    checkpoint::Checkpoint,
+    querier::Querier,
+    results::{ResultWriter, rename_column, select_byte_order_mark},
 };
 use crate::{IdentifierReader, ImportError, read::IdentifierRow, upload::stream_batches};
 
@@ -142,7 +145,10 @@ pub async fn screen_file(
         .map(|(earlier_path, changes_path)| {
             // Fails before any query if the directory is not writable.
             crate::AtomicFile::create(changes_path)?;
-            Ok::<_, ImportError>((EarlierResult::load(earlier_path)?, changes_path))
+            let header = &reader.reader.header;
+            let columns = (reader.list_other_columns().into_iter())
+                .map(|index| rename_column(&header[index]));
+            Ok::<_, ImportError>((EarlierResult::load(earlier_path, columns)?, changes_path))
         })
         .transpose()?;
     let mut writer = ResultWriter::open(
@@ -151,7 +157,10 @@ pub async fn screen_file(
         job.skip_invalid,
     )?;
     let mut checkpoint = Checkpoint::load(job, &reader.reader.options)?;
-    writer.truncate_file(checkpoint.partial_file_bytes)?;
+    // The checkpoint must have the hash of the content that `reader` has checked.
+    reader.reader.input.check_unchanged()?;
+    let byte_order_mark = select_byte_order_mark(&job.input_path, &reader.reader.options)?;
+    writer.truncate_file(checkpoint.partial_file_bytes, byte_order_mark)?;
     let resume_line = checkpoint.last_line;
     checkpoint.summary.resumed_after_line = (resume_line > 0).then_some(resume_line);
 
@@ -192,7 +201,8 @@ pub async fn screen_file(
     writer.sync_file()?;
     let (partial_path, checkpoint_path) = (job.get_partial_path(), job.get_checkpoint_path());
     if let Some((earlier, changes_path)) = comparison {
-        checkpoint.summary.changed = Some(earlier.write_changes(&partial_path, changes_path)?);
+        checkpoint.summary.changed =
+            Some(earlier.write_changes(&partial_path, changes_path, byte_order_mark)?);
     }
     fs::rename(&partial_path, &job.output_path).map_err(ImportError::for_file(&job.output_path))?;
     if checkpoint_path.exists() {

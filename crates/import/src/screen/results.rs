@@ -2,15 +2,16 @@
 
 use std::{
     fs::{File, TryLockError},
-    io::{BufWriter, Seek, SeekFrom, Write},
+    io::{BufWriter, Read, Seek, SeekFrom, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
+use encoding_rs::{Encoding, UTF_8};
 use nilhaven_api::Verdict;
 
 use super::{ScreenSummary, querier::Block};
-use crate::{ImportError, read::IdentifierRow, spreadsheet::format_cell};
+use crate::{ImportError, ReadOptions, read::IdentifierRow, spreadsheet::format_cell};
 
 const LINE_COLUMN: &str = "line";
 /// The columns after those of the input.
@@ -31,6 +32,28 @@ pub(super) fn write_record<'a>(
 ) -> std::io::Result<()> {
     let cells = Vec::from_iter(cells.into_iter().map(|cell| format_cell(cell, false)));
     writeln!(output, "{}", cells.join(","))
+}
+
+/// Returns the name that the input's column `name` has in a result.
+pub(super) fn rename_column(name: &str) -> String {
+    let mut own_names = (RESULT_COLUMNS.iter().chain(&PREVIOUS_COLUMNS)).chain([&LINE_COLUMN]);
+    match own_names.any(|own_name| own_name.eq_ignore_ascii_case(name.trim())) {
+        true => format!("input_{}", name.trim()),
+        false => name.to_owned(),
+    }
+}
+
+/// Returns the start of a result. A spreadsheet reads UTF-8 only after a byte-order mark, and other
+/// programs may not expect one, so it is empty if the input is UTF-8 without one.
+pub(super) fn select_byte_order_mark(
+    input_path: &Path,
+    options: &ReadOptions,
+) -> Result<&'static str, ImportError> {
+    let mut prefix = Vec::new();
+    (File::open(input_path).and_then(|file| file.take(3).read_to_end(&mut prefix)))
+        .map_err(ImportError::for_file(input_path))?;
+    let is_plain_utf8 = options.encoding == UTF_8 && Encoding::for_bom(&prefix).is_none();
+    Ok(if is_plain_utf8 { "" } else { "\u{feff}" })
 }
 
 /// Appends rows to the file of an unfinished result.
@@ -55,32 +78,26 @@ impl ResultWriter {
         if let Err(TryLockError::WouldBlock) = file.try_lock() {
             return Err(ImportError::ScreeningRunning(path.to_owned()));
         }
-        let rename_column = |name: &String| {
-            let mut own_names = RESULT_COLUMNS
-                .iter()
-                .chain(&PREVIOUS_COLUMNS)
-                .chain([&LINE_COLUMN]);
-            match own_names.any(|own_name| own_name.eq_ignore_ascii_case(name.trim())) {
-                true => format!("input_{}", name.trim()),
-                false => name.clone(),
-            }
-        };
         Ok(Self {
             path: path.to_owned(),
             writer: BufWriter::new(file),
-            input_columns: input_header.iter().map(rename_column).collect(),
+            input_columns: input_header
+                .iter()
+                .map(|name| rename_column(name))
+                .collect(),
             skip_invalid,
         })
     }
 
     /// Keeps the first `length` bytes of the file. An empty file gets its header.
-    pub fn truncate_file(&mut self, length: u64) -> Result<(), ImportError> {
+    pub fn truncate_file(&mut self, length: u64, byte_order_mark: &str) -> Result<(), ImportError> {
         let mut truncate = || {
             self.writer.get_ref().set_len(length)?;
             self.writer.seek(SeekFrom::Start(length))?;
             if length > 0 {
                 return Ok(());
             }
+            self.writer.write_all(byte_order_mark.as_bytes())?;
             let input_columns = self.input_columns.iter().map(String::as_str);
             write_record(
                 &mut self.writer,

@@ -1,5 +1,6 @@
 //! Every line of a file is read under its own columns, rejected, or listed as skipped.
 
+mod ignored_columns;
 mod mappings;
 
 use std::fs;
@@ -968,11 +969,20 @@ fn a_split_name_with_punctuation_is_not_a_device() {
     }
 }
 
-/// A shift of every row by an unquoted delimiter gives the same bytes.
+#[test]
+fn a_shift_of_every_row_makes_no_other_text_the_device() {
+    // Each row has two unquoted case numbers, and omits its note.
+    let content = "cases,device,note\nc-1,c-2,d-1\nc-3,c-4,d-2\n";
+    assert_lines(content, &[], &[2, 3], &[]);
+}
+
+/// A shift of every row by an unquoted delimiter gives the same bytes, so an option must confirm it.
 #[test]
 fn a_device_may_resemble_the_id_in_the_previous_column() {
     let content = "replaces,device,note\nc-1,c-2,d-1\nc-3,c-4,d-2\n";
-    assert_lines(content, &["c-2", "c-4"], &[], &[]);
+    let values = mappings::read_values(content, create_options(&["device=device"]));
+    assert_eq!(values, ["c-2", "c-4"]);
+    assert_lines("replaces,device,note\nd-1,d-2,lost\n", &["d-2"], &[], &[]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ const PAYEE: &str = "NL91ABNA0417164300";
 const FINGERPRINT: &str = "5d1c7e90a3b24f68b0c1d2e3f4a5";
 
 #[track_caller]
-fn read_values(content: &str, options: ReadOptions) -> Vec<String> {
+pub fn read_values(content: &str, options: ReadOptions) -> Vec<String> {
     let reports = open_reader(content, options)
         .unwrap()
         .flat_map(Result::unwrap);
@@ -154,7 +154,7 @@ fn a_wrapped_or_shared_device_is_rejected() {
 #[test]
 fn a_marker_of_a_missing_reference_is_no_report_id() {
     let markers = "NONREF|NOREF|/NONREF|No reference|EREF+NOTPROVIDED|NOT ASSIGNED|TBD|keine Referenz|k.A.|Sans référence|SIN REFERENCIA|n.v.t.|б/н|???|XXXX\
-        |KREF+NONREF|NONREF//NONREF|/ROC/NOTPROVIDED|non communiqué|brak danych|不明|-1|00000000-0000-0000-0000-000000000000";
+        |NR|ditto|same as above|KREF+NONREF|NONREF//NONREF|/ROC/NOTPROVIDED|non communiqué|brak danych|不明|-1|00000000-0000-0000-0000-000000000000";
     for marker in markers.split('|') {
         assert_lines(
             &format!("report_id,email\n{marker},a@example.org\n"),
@@ -188,9 +188,9 @@ fn a_marker_of_a_missing_reference_is_no_report_id() {
 fn a_device_pattern_replaces_the_inferred_format() {
     for (content, pattern, expected) in [
         (
-            "owner,device,case\nAnn,Front-Desk,C-17\nBo,Pixel7,C-18\n",
+            "owner,device,case\nAnn,Front-Desk,C-17\nBo,Kiosk7,C-18\n",
             ".+",
-            &["Front-Desk", "Pixel7"][..],
+            &["Front-Desk", "Kiosk7"][..],
         ),
         ("analyst,device\nAnn,471\nCyfanswm,12\n", r"\d{3}", &["471"]),
         (

@@ -276,3 +276,103 @@ async fn a_file_with_aliases_that_an_earlier_release_imported_changes_nothing() 
         }
     }
 }
+
+/// Imports the canonical spellings of `aliases` at a member that release 0.4.0 has filled from the others.
+async fn assert_canonical_rows_are_known(aliases: &[(&str, &str, &str)]) {
+    for is_retracted in [false, true] {
+        let (client, member) = start_member().await;
+        let saved = include_str!("../data/aliases-saved-by-0.4.0.jsonl");
+        for report in insert_reports(&member, saved)
+            .iter()
+            .filter(|_| is_retracted)
+        {
+            client.retract_report(&report.report_id).await.unwrap();
+        }
+        let expected = member.lock().reports.clone();
+        for (column, canonical, alias) in aliases {
+            assert_eq!(
+                import_text(&client, format_file(column, &[canonical]))
+                    .await
+                    .1,
+                ""
+            );
+            assert!(
+                member.lock().reports == expected,
+                "the row counts twice: {alias}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_row_keeps_the_id_of_an_alias_that_only_an_earlier_file_had() {
+    assert_canonical_rows_are_known(&ALIASES[1..5]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the row counts twice")]
+async fn known_issue_an_alias_with_arbitrary_text_that_only_an_earlier_file_had_counts_twice() {
+    assert_canonical_rows_are_known(&ALIASES[5..]).await;
+}
+
+#[tokio::test]
+async fn another_role_is_a_conflict_in_any_spelling() {
+    let format_row = |identifier, role| {
+        format!(
+            "type,value,identifier_role,category,confirmed_at\n{identifier},{role},other,2024-01-05\n"
+        )
+    };
+    for identifier in [
+        "email,ann@icloud.com",
+        "email,ann@me.com",
+        "device,1A2B-3C4D-5E",
+    ] {
+        for [first_role, second_role] in [["suspect", "victim"], ["victim", "suspect"]] {
+            let client = start_member().await.0;
+            import_text(&client, format_row(identifier, first_role)).await;
+            let (summary, _) = import_text(&client, format_row(identifier, second_role)).await;
+            assert_eq!(
+                summary.reports.conflicts, 1,
+                "{identifier} as {second_role}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn rejected_rows_are_imported_with_the_header_line_of_their_file() {
+    let (directory, (client, _)) = (TempDir::new().unwrap(), start_member().await);
+    let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+    let mut content =
+        "Cases\nemail,category,confirmed_at\na(at)example.org,other,2024-01-05\n".to_owned();
+    for expected_count in [0, 1] {
+        fs::write(&job.input_path, &content).unwrap();
+        let options = ReadOptions {
+            header_line: Some(2),
+            ..ReadOptions::default()
+        };
+        let reader = ReportReader::open(&job.input_path, options).unwrap();
+        let summary = import_file(&client, reader, &job, |_, _, _| {}).await;
+        assert_eq!(summary.unwrap().reports.created, expected_count);
+        content = (fs::read_to_string(&job.rejected_path).unwrap_or_default()).replace("(at)", "@");
+    }
+}
+
+#[tokio::test]
+async fn an_input_that_changes_after_its_check_stops_the_import() {
+    let rows = (0..20_000).map(|index| format!("user{index}@example.org,other,2024-01-05\n"));
+    let content = "email,category,confirmed_at\n".to_owned() + &String::from_iter(rows);
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+    let open_and_truncate = || {
+        fs::write(&job.input_path, &content).unwrap();
+        let reader = ReportReader::open(&job.input_path, ReadOptions::default()).unwrap();
+        fs::write(&job.input_path, &content[..content.len() * 9 / 10]).unwrap();
+        reader
+    };
+    let error = open_and_truncate().find_map(Result::err).unwrap();
+    assert!(format!("{error:?}").contains("has changed"), "{error:?}");
+    let result = import_file(&client, open_and_truncate(), &job, |_, _, _| {}).await;
+    assert!(matches!(result, Err(ImportError::Read(_))));
+    assert_eq!(count_live_reports(&member), 0);
+}

@@ -139,7 +139,7 @@ async fn rows_that_differ_only_in_a_victim_get_different_derived_ids() {
 }
 
 #[tokio::test]
-async fn only_the_column_report_level_sets_a_level() {
+async fn a_level_is_read_from_report_level_or_a_request_body() {
     for (name, expected) in [("level", None), ("report_level", Some(3))] {
         let csv = format!(
             "report_id,email,category,confirmed_at,{name}\nc-1,pat@bank.org,other,2024-01-05,3\n"
@@ -148,7 +148,7 @@ async fn only_the_column_report_level_sets_a_level() {
             "report_id": "c-1", "identifiers": [{"type": "email", "value": "pat@bank.org"}],
             "category": "other", "confirmed_at": "2024-01-05T00:00:00Z", name: 3,
         });
-        for content in [csv, json.to_string()] {
+        for (content, expected) in [(csv, expected), (json.to_string(), Some(3))] {
             let (client, member) = start_member().await;
             import_text(&client, &content).await;
             let report = member.lock().reports["c-1"].clone().unwrap();

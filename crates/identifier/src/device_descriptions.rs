@@ -4,6 +4,8 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
+use crate::InvalidIdentifier;
+
 /// No rule takes a hyphen or an underscore before a number, because `iphone-17` is an ordinary ID.
 const DESCRIPTION_PATTERN: &str = r"(?x-u)^(?:
     # Android build IDs and fingerprints, and Samsung and Xiaomi firmware.
@@ -23,7 +25,7 @@ const DESCRIPTION_PATTERN: &str = r"(?x-u)^(?:
     # Model codes.
     | (?i: (?:samsung[\ -])? (?:SM-[AFGJMNSTX][0-9]{3}(?:[a-z][a-z0-9]?)? | GT-[INPS][0-9]{4}[a-z]?) (?:/DS)?
          | (?:iPhone|iPad|iPod|Watch|i?Mac[a-z]*) [0-9]{1,2},[0-9]{1,2} )
-    | XQ-[A-Z]{2}[0-9]{2} | L[GM]-[A-Z][0-9]{3}[A-Z]{0,2} | 2[0-9][01][0-9][0-9A-Z]{3,4}[A-Z]{1,2}G | ONEPLUS\ A[0-9]{4} | Infinix\ X[0-9]{3,4}[A-Z]?
+    | XQ-[A-Z]{2}[0-9]{2} | TA-1[0-6][0-9]{2} | L[GM]-[A-Z][0-9]{3}[A-Z]{0,2} | 2[0-9][01][0-9][0-9A-Z]{3,4}[A-Z]{1,2}G | ONEPLUS\ A[0-9]{4} | Infinix\ X[0-9]{3,4}[A-Z]?
     | (?:CPH|RMX)[0-9]{4} (?:_1[0-9]\.[\w.()]+)? | XT[0-9]{4}-[0-9] | M[12][0-9]{3}[A-Z][0-9]{1,2}[A-Z]{1,3} | [A-Z]{3}-(?:LX[0-9]|AL[0-9]0|L[0-9]9)[A-Z]?
     # A product, then only words, versions and short model numbers.
     | (?i: (?:(?:mobile|google|microsoft|mozilla|apple)\ )?
@@ -33,7 +35,7 @@ const DESCRIPTION_PATTERN: &str = r"(?x-u)^(?:
            (?: \ ?\( \w{1,7} (?:\ generation|\ [0-9]{1,2})? \) )? )
     | (?i: (?:iphone1[0-9]|pixel[6-9]a?) (?:pro|plus|mini|max|xl)+ ) | iPhone1[0-9] | Pixel[2-9]a?
     # A kind of device or channel.
-    | (?iu: atm|pos|other|vivaldi|(?:yandex|uc)\ browser|generic\ smartphone|handy|rechner|mobil|mobiel|ordinateur|portable|tablette|m[oó]vil|ordenador|celular|cellulare|computador|t[eé]l[eé](?:phone|fon[oe]?)|телефон|手机|电脑 )
+    | Other | OTHER | (?iu: atm|pos|vivaldi|(?:yandex|uc)\ browser|generic\ smartphone|handy|rechner|mobil|mobiel|ordinateur|portable|tablette|m[oó]vil|ordenador|celular|cellulare|computador|t[eé]l[eé](?:phone|fon[oe]?)|телефон|手机|电脑 )
     | (?i: (?:(?:mobile|desktop|tablet|laptop|smartphone|phone|computer|pc|web|browser|app|native|online|banking|android|ios|iphone|ipad|windows|mac|chrome|safari|firefox)[\ _-]?){1,3} )
 )$";
 
@@ -46,8 +48,26 @@ static APPLE_BUILD: LazyLock<Regex> = LazyLock::new(|| {
         .expect("the pattern is valid")
 });
 
+pub(crate) fn compile_patterns() {
+    LazyLock::force(&DESCRIPTION);
+    LazyLock::force(&APPLE_BUILD);
+}
+
+/// Rejects a device that is a description in its `canonical` form, or in its unquoted `spelling`,
+/// whose letter case tells a build from a hexadecimal ID.
+pub(crate) fn check_not_description(
+    spelling: &str,
+    canonical: &str,
+) -> Result<(), InvalidIdentifier> {
+    if is_device_description(canonical) || spelling != canonical && is_device_description(spelling)
+    {
+        return Err(InvalidIdentifier::DeviceDescription);
+    }
+    Ok(())
+}
+
 /// Returns whether `text` names a build, a model, a browser, an operating system or a kind of device.
-pub(super) fn is_device_description(text: &str) -> bool {
+pub fn is_device_description(text: &str) -> bool {
     // Nearly every ID takes this path.
     let is_hexadecimal = (text.bytes()).all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
     APPLE_BUILD.is_match(text) || !is_hexadecimal && DESCRIPTION.is_match(text)

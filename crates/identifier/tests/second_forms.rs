@@ -1,0 +1,146 @@
+//! A value that would be a second form of an identifier, or stand for many, is invalid as new input.
+//! A report that an earlier release saved with it stays restorable.
+
+use nilhaven_identifier::{
+    IdentifierType::{self, *},
+    InvalidIdentifier::{self, *},
+    Rules, normalize,
+};
+
+#[track_caller]
+fn assert_rejected(identifier_type: IdentifierType, expected: InvalidIdentifier, values: &[&str]) {
+    for value in values {
+        assert_eq!(
+            normalize(identifier_type, value, None),
+            Err(expected),
+            "{value}"
+        );
+        (Rules::Stored.normalize(identifier_type, value, None)).expect(value);
+    }
+}
+
+#[track_caller]
+fn assert_accepted(identifier_type: IdentifierType, values: &[&str]) {
+    for value in values {
+        normalize(identifier_type, value, None).expect(value);
+    }
+}
+
+#[test]
+fn an_lei_has_one_pair_of_check_digits() {
+    assert_accepted(Lei, &["9999000EXAMPLE005198"]);
+    assert_rejected(Lei, LeiCheckDigitRange, &["9999000EXAMPLE005101"]);
+}
+
+#[test]
+fn an_account_at_caixa_needs_the_form_of_pix() {
+    let accounts = [
+        "00360305 1234 00130000000000482117",
+        "00360305 1234 1288000000751234567-8",
+    ];
+    assert_accepted(BrAccount, &accounts);
+    let accounts = [
+        "00360305 1234 01300048211-7",
+        "00360305 1234 48211-7",
+        "00360305 1234 1288000751234567-8",
+    ];
+    assert_rejected(BrAccount, CaixaOperationCode, &accounts);
+}
+
+#[test]
+fn a_mask_of_letters_is_no_address() {
+    for name in [
+        "XXXXXX3210-2",
+        "asXXXXao",
+        "asxxxxao",
+        "ASXXXXAO",
+        "asXXao",
+        "98xx543210",
+    ] {
+        assert_rejected(Upi, Masked, &[&format!("{name}@okbank")]);
+        assert_rejected(Email, Masked, &[&format!("{name}@example.org")]);
+    }
+    assert_rejected(Email, Masked, &["as####ao@example.org"]);
+    assert_rejected(InAccount, Masked, &["ABCD0XXXXXX 12345678901"]);
+    for name in ["alexxx99", "MAXX", "FOXX.JAMIE", "xxLenaxx"] {
+        assert_accepted(Upi, &[&format!("{name}@okbank")]);
+        assert_accepted(Email, &[&format!("{name}@example.org")]);
+    }
+}
+
+#[test]
+fn a_build_model_or_browser_is_no_device() {
+    let values = [
+        "UP1A.231005.007",
+        "\"21A329\"",
+        "'SM-G991B",
+        "TA-1234",
+        "Firefox",
+        "mobile",
+    ];
+    assert_rejected(Device, DeviceDescription, &values);
+}
+
+#[test]
+fn two_short_device_ids_or_an_id_with_remains_of_syntax_are_no_device() {
+    let values = [
+        "R58M123ABCD ZY-2F4",
+        "d-17, fp_8Kq2",
+        "R58M123ABCD 40012345",
+        "device_id=fp_81aa20c4",
+        "fp_81aa20c4}",
+        "«fp_81aa20c4»",
+    ];
+    assert_rejected(Device, SeveralValues, &values);
+    assert_accepted(Device, &["R58M123ABCD SM-G991B"]);
+}
+
+#[test]
+fn a_foreign_number_without_its_plus_is_no_unassigned_national_number() {
+    for (country, digits) in [
+        ("GB", "6591234567"),
+        ("GB", "4740612345"),
+        ("US", "4520123456"),
+        ("IT", "33612345678"),
+        ("IT", "34612345678"),
+        ("IT", "351912345678"),
+    ] {
+        assert_eq!(
+            normalize(Phone, digits, Some(country)),
+            Err(PhoneAmbiguous),
+            "{digits}"
+        );
+    }
+    for (country, digits) in [
+        ("GB", "7400123456"),
+        ("GB", "06591234567"),
+        ("US", "6502530000"),
+        ("IT", "3123456789"),
+    ] {
+        normalize(Phone, digits, Some(country)).expect(digits);
+    }
+}
+
+#[test]
+fn the_common_aliases_of_a_form_are_listed() {
+    for (identifier_type, value, expected) in [
+        (Email, "a@icloud.com", &["a@mac.com", "a@me.com"][..]),
+        (Email, "a@me.com", &["a@icloud.com", "a@mac.com"]),
+        (Phone, "+5511987654321", &["+551187654321"]),
+        (
+            Device,
+            "356938035643809",
+            &["35693803564380", "356938035643800"],
+        ),
+        (Email, "a@example.org", &[]),
+        (Device, "6b1d40e2-11aa-4c3e-9f10-0123456789ab", &[]),
+        (Device, "d-17", &[]),
+    ] {
+        let form = Rules::Version1.normalize(identifier_type, value, None);
+        let aliases = form.unwrap().list_aliases();
+        assert_eq!(
+            Vec::from_iter(aliases.iter().map(|alias| alias.value())),
+            expected
+        );
+    }
+}

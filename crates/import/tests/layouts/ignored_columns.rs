@@ -1,0 +1,233 @@
+//! No column that the result depends on is ignored, wherever in the file it shows that.
+
+use nilhaven_import::IdentifierReader;
+
+use super::{mappings::read_values, *};
+
+const OWN_IBAN: &str = "DE89370400440532013000";
+const MULE_IBAN: &str = "NL91ABNA0417164300";
+
+/// Returns the error with which a screening of `content` stops, or an empty text.
+fn check_screening(content: &str, columns: &[&str]) -> String {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, content).unwrap();
+    let options = ReadOptions {
+        country: Some("FR".to_owned()),
+        ..create_options(columns)
+    };
+    let error = IdentifierReader::open(file.path(), options).err();
+    error.map(|error| error.to_string()).unwrap_or_default()
+}
+
+fn format_iban(number: u64) -> String {
+    let account = format!("37040044{number:010}");
+    let remainder = format!("{account}131400").parse::<u128>().unwrap() % 97;
+    format!("DE{:02}{account}", 98 - remainder)
+}
+
+#[test]
+fn a_second_column_is_compared_in_every_row() {
+    let format_files: [fn(u64, Option<&str>) -> [String; 2]; 5] = [
+        |index, other| {
+            [
+                format_iban(index),
+                other.map_or(format_iban(index), |_| MULE_IBAN.into()),
+            ]
+        },
+        |index, other| {
+            [
+                format_iban(index),
+                other.map_or("cash", |_| MULE_IBAN).into(),
+            ]
+        },
+        |index, other| {
+            [
+                format_iban(index),
+                other.map_or(format!("Shop {index}"), |_| MULE_IBAN.into()),
+            ]
+        },
+        |index, other| {
+            [
+                format!("u{index}@example.org"),
+                other.map_or(format!("U{index}@Example.org"), str::to_owned),
+            ]
+        },
+        |index, other| {
+            [
+                format!("u{index}@example.org"),
+                other.unwrap_or("same").into(),
+            ]
+        },
+    ];
+    for format_row in format_files {
+        for differing_index in [None, Some(5_000)] {
+            let rows = (1..6_000).map(|index| {
+                format_row(
+                    index,
+                    (Some(index) == differing_index).then_some("mule@example.org"),
+                )
+            });
+            let name = if format_row(1, None)[0].contains('@') {
+                "email"
+            } else {
+                "iban"
+            };
+            let csv = format!("{name},payout\n")
+                + &String::from_iter(rows.clone().map(|row| row.join(",") + "\n"));
+            let json =
+                String::from_iter(rows.map(|[own, other]| {
+                    format!("{{\"{name}\":\"{own}\",\"payout\":\"{other}\"}}\n")
+                }));
+            for content in [csv, json] {
+                let is_refused = open_reader(&content, create_options(&[])).is_err();
+                let error = check_screening(&content, &[]);
+                let expected = differing_index.is_some();
+                assert_eq!(
+                    [is_refused, error.contains("several columns")],
+                    [expected; 2],
+                    "{}",
+                    &content[..99]
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_holders_column_is_constant_in_every_row() {
+    let rows =
+        String::from_iter((1..300).map(|index| format!("{OWN_IBAN},{}\n", format_iban(index))));
+    assert_eq!(check_screening(&format!("Account,IBAN\n{rows}"), &[]), "");
+    let content = format!("Account,IBAN\n{rows}{MULE_IBAN},{}\n", format_iban(1));
+    assert_refusal(&content, &[], "several columns");
+}
+
+#[test]
+fn a_second_column_is_found_in_any_form_and_beside_any_layout() {
+    for content in [
+        "phone,mobile\n01.23.45.67.89,06.12.34.56.78\n",
+        "phone,country,second\n01.23.45.67.89,FR,06.12.34.56.78\n",
+        "email,others\na@example.org,b@example.org|c@example.org\n",
+        "email,others\na@example.org,b@example.org c@example.org\n",
+        "email,others\na@example.org,\"['b@example.org', 'c@example.org']\"\n",
+        r#"{"email":"a@example.org","other":"b\u0040example.org"}"#,
+        &format!("type,value,payout\niban,{OWN_IBAN},{MULE_IBAN}\n"),
+        &format!(
+            r#"{{"identifiers":[{{"type":"iban","value":"{OWN_IBAN}"}}],"payout":"{MULE_IBAN}"}}"#
+        ),
+        &format!(r#"{{"iban":"{OWN_IBAN}","a":{{"b":{{"c":{{"d":[{{"e":"{MULE_IBAN}"}}]}}}}}}}}"#),
+        "email,CPF/CNPJ\na@example.org,271.630.458-08\n",
+        &format!("IBAN,Payee phone\n{OWN_IBAN},+44 20 7946 0123\n"),
+    ] {
+        assert_refusal(content, &[], "--column ignore=");
+        assert!(
+            check_screening(content, &[]).contains("--column ignore="),
+            "{content}"
+        );
+    }
+    let content = format!("IBAN,Payee phone\n{OWN_IBAN},+44 20 7946 0123\n");
+    assert_refusal(&content, &["phone=Payee phone"], "the holder's account");
+}
+
+#[test]
+fn a_screening_ignores_no_kind_of_identifier_unasked() {
+    for (name, values, field) in [
+        ("payout", &[MULE_IBAN][..], "iban"),
+        ("Mobile", &["06 12 34 56 78"], "phone"),
+        ("Documento", &["27163045808"], "cpf"),
+        ("CPF/CNPJ", &["271.630.458-08", "58.301.742/0001-37"], "pix"),
+        ("Credit card no", &["4111 1111 1111 1111"], "card"),
+        ("VPA", &["payee.17@okbank"], "upi"),
+        ("last_login_ip", &["198.51.100.7"], "ip"),
+        ("Backup Email", &["b@example.org"], "email"),
+    ] {
+        let rows = String::from_iter(
+            values
+                .iter()
+                .map(|value| format!("a@example.org,{value}\n")),
+        );
+        let (content, primary) = (format!("Primary,{name}\n{rows}"), "email=Primary");
+        let error = check_screening(&content, &[primary]);
+        assert!(
+            error.contains(&format!("--column {field}={name:?}")),
+            "{content}{error}"
+        );
+        for mapping in [format!("{field}={name}"), format!("ignore={name}")] {
+            assert_eq!(check_screening(&content, &[primary, &mapping]), "");
+        }
+        if !["CPF/CNPJ", "VPA"].contains(&name) {
+            assert_eq!(read_values(&content, create_options(&[primary])).len(), 1);
+        }
+    }
+    let content = "customer,account,name,email,balance,opened,version,reviewed_by,order\n\
+         100000017,12345678,Ann,a@example.org,+1234567.89,2020-01-05,5.12.0.1,bo@bank.example,4111111111111111\n";
+    assert_eq!(check_screening(content, &[]), "");
+}
+
+#[test]
+fn a_mapped_key_is_read_at_any_depth() {
+    let content = format!(
+        r#"{{"iban":"{OWN_IBAN}","payee":{{"iban":"{MULE_IBAN}"}},"emails":["a@example.org","b@example.org"]}}"#
+    );
+    for (columns, expected) in [
+        (&["iban=payee.iban"][..], &[MULE_IBAN][..]),
+        (&["iban=payee.iban", "iban=iban"], &[OWN_IBAN, MULE_IBAN]),
+        (
+            &["ignore=payee", "email=emails"],
+            &[OWN_IBAN, "a@example.org", "b@example.org"],
+        ),
+    ] {
+        assert_eq!(read_values(&content, create_options(columns)), expected);
+    }
+    assert_refusal(
+        &content,
+        &["iban=payee.ibn", "ignore=iban"],
+        "\"payee.iban\"",
+    );
+}
+
+#[test]
+fn a_victim_is_never_read_as_a_suspect() {
+    let format_body = |entry| {
+        format!(
+            r#"{{"identifiers":[{{"type":"device","value":"d-1"}},{{"type":"device","value":"d-2",{entry}}}]}}"#
+        )
+    };
+    for entry in [r#""role":"VICTIM""#, r#""Role":"victim""#] {
+        assert_lines(&format_body(entry), &["d-1"], &[], &[]);
+    }
+    for entry in [r#""role":"victm""#, r#""role":"payer""#, r#""role":1"#] {
+        assert_lines(&format_body(entry), &[], &[1], &[]);
+        assert_eq!(
+            read_values(&format_body(entry), create_options(&["ignore=role"])).len(),
+            2
+        );
+    }
+    for entry in [r#""role":"payee""#, r#""role":"Suspect""#, r#""role":null"#] {
+        assert_lines(&format_body(entry), &["d-1", "d-2"], &[], &[]);
+    }
+    assert_lines("device,Role\nd-1,suspect\nd-2,Victim\n", &["d-1"], &[], &[]);
+    assert_lines(r#"{"device":"d-2","role":"victim"}"#, &[], &[], &[]);
+    for content in [
+        "device,role\nd-1,mule\nd-2,victim\n",
+        "device,Rolle\nd-2,Opfer\n",
+        "device,who\nd-1,fraudster\nd-2,victim\n",
+        "device,is_victim\nd-1,false\nd-2,true\n",
+    ] {
+        assert_refusal(content, &[], "may mark victims");
+    }
+    assert_lines(
+        "device,role,reported_by\nd-1,admin,victim\n",
+        &["d-1"],
+        &[],
+        &[],
+    );
+}
+
+#[test]
+fn a_pix_key_that_its_row_calls_a_phone_number_is_no_cpf() {
+    let content =
+        "tipo_chave;pix_key\nCelular;11987650034\nPHONE;+5511987650034\nCPF;52998224725\n";
+    assert_lines(content, &["+5511987650034", "52998224725"], &[2], &[]);
+    assert_lines(r#"{"keyType":"PHONE","pix":"11987650034"}"#, &[], &[1], &[]);
+}
