@@ -36,11 +36,11 @@ impl InputFile {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let is_descriptor = path.starts_with("/dev/fd") || path.starts_with("/proc/self/fd");
         let is_pipe = (path.metadata()).is_ok_and(|metadata| metadata.file_type().is_fifo());
-        let name = match is_standard_input(path) || is_descriptor {
-            true => PathBuf::from("stdin"),
-            false => path.to_owned(),
-        };
         if !is_standard_input(path) && !is_pipe {
+            let name = match is_descriptor && path.is_file() {
+                true => derive_stream_name(path)?,
+                false => path.to_owned(),
+            };
             return Ok(Self {
                 path: path.to_owned(),
                 name,
@@ -53,12 +53,26 @@ impl InputFile {
                 path.display()
             )
         })?;
+        let copy_path = PathBuf::from(format!("/proc/self/fd/{}", copy.as_raw_fd()));
+        let name = match is_standard_input(path) || is_descriptor {
+            true => derive_stream_name(&copy_path)?,
+            false => path.to_owned(),
+        };
         Ok(Self {
-            path: format!("/proc/self/fd/{}", copy.as_raw_fd()).into(),
+            path: copy_path,
             name,
             _copy: Some(copy),
         })
     }
+}
+
+/// Names a stream by its content at `path`, so that a rerun finds its checkpoint, and the import of another
+/// stream does not replace its rejected rows.
+fn derive_stream_name(path: &Path) -> anyhow::Result<PathBuf> {
+    let mut hasher = blake3::Hasher::new();
+    (File::open(path).and_then(|file| hasher.update_reader(file).map(drop)))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(format!("stdin-{}", &hasher.finalize().to_hex()[..12]).into())
 }
 
 fn copy_stream(path: &Path) -> io::Result<File> {

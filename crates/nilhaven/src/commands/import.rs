@@ -225,7 +225,8 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
         return print_reports(reader);
     }
     let config = args.connection.load_config()?;
-    let mut job = ImportJob::new(&input.name, format!("{:?} {}", config.urls, config.token));
+    // The checkpoint has the ID of the member's store, so it holds under any of its tokens and URLs.
+    let mut job = ImportJob::new(&input.name, String::new());
     job.input_path.clone_from(&input.path);
     job.rejected_path = args.rejected.unwrap_or(job.rejected_path);
     job.dropped_path = args.dropped.unwrap_or(job.dropped_path);

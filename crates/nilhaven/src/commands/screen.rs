@@ -72,16 +72,16 @@ pub fn run_screen(args: ScreenArgs) -> anyhow::Result<()> {
     let (skipped, row_count) = (reader.skipped_rows().clone(), reader.row_count());
     print_layout(reader.column_summary(), &skipped);
     let changes_path = (args.changes).unwrap_or_else(|| args.output.with_extension("changes.csv"));
-    let job = ScreenJob {
+    let client = Client::new(config)?;
+    let mut job = ScreenJob {
         input_path: input.path.clone(),
         output_path: args.output,
         comparison_paths: args.changes_since.map(|path| (path, changes_path)),
-        destination: format!("{:?} {}", config.urls, config.token),
+        destination: String::new(),
         skip_invalid: args.skip_invalid,
         concurrency: args.concurrency.into(),
         stall_timeout: Duration::from_secs(args.stall_timeout_s.into()),
     };
-    let client = Client::new(config)?;
 
     let bar = create_progress_bar("{bar:30} {percent}%  ETA {eta}  {wide_msg}");
     bar.set_length(row_count);
@@ -95,7 +95,13 @@ pub fn run_screen(args: ScreenArgs) -> anyhow::Result<()> {
         bar.set_position(progress.summary.rows);
         bar.set_message(message);
     };
-    let result = block_on(async { Ok(screen_file(&client, reader, &job, on_progress).await?) });
+    let result = block_on(async {
+        // A checkpoint holds under any of the member's tokens and URLs.
+        let node = client.get_status().await?.node;
+        job.destination =
+            (node.store.and_then(|store| store.history_id)).unwrap_or(node.manifest_hash);
+        Ok(screen_file(&client, reader, &job, on_progress).await?)
+    });
     drop(bar);
     let summary = match result {
         Err(error) if job.get_checkpoint_path().exists() => {

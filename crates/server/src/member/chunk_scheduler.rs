@@ -17,6 +17,8 @@ const QUOTA_TIMEOUT: Duration = Duration::from_secs(2);
 const QUOTA_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Two of the largest batches, in the smallest chunks.
 const MAX_FINISHED_CHUNK_COUNT: usize = 256;
+/// The largest `--concurrency` of an import.
+const MAX_UNSAVED_BATCH_COUNT: usize = 255;
 
 /// Paces batches, and keeps their progress.
 #[derive(Default)]
@@ -24,9 +26,36 @@ pub struct ChunkScheduler {
     /// The latest chunks of batches that exceed one window, by the hash of their identifiers. The retry
     /// of a batch that has timed out or got 429 continues after them.
     finished_chunks: Mutex<VecDeque<(blake3::Hash, Vec<Token>)>>,
+    /// The latest batches of imports that are tokenized and not yet saved, by the hash of their identifiers.
+    unsaved_batches: Mutex<VecDeque<(blake3::Hash, Vec<Token>)>>,
 }
 
 impl ChunkScheduler {
+    /// Passes the result of `tokenize`, the tokens of `identifiers`, to `write`. Until a write of that batch
+    /// succeeds, its retries reuse the tokens, so an outage of the store spends no import budget.
+    pub async fn write_batch<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        identifiers: &[impl AsRef<[u8]>],
+        tokenize: impl Future<Output = Result<Vec<Token>, E>>,
+        write: impl FnOnce(Vec<Token>) -> F,
+    ) -> Result<T, E> {
+        let hash = hash_identifiers(identifiers.iter().map(AsRef::as_ref));
+        let saved_tokens = find_tokens(&self.unsaved_batches, hash);
+        let tokens = match saved_tokens {
+            Some(tokens) => tokens,
+            None => {
+                let tokens = tokenize.await?;
+                let mut batches = self.unsaved_batches.lock();
+                batches.truncate(MAX_UNSAVED_BATCH_COUNT - 1);
+                batches.push_front((hash, tokens.clone()));
+                tokens
+            }
+        };
+        let result = write(tokens).await?;
+        self.unsaved_batches.lock().retain(|batch| batch.0 != hash);
+        Ok(result)
+    }
+
     /// Returns the tokens of `identifiers`. One OPRF server grants `rate` elements per second.
     pub async fn tokenize_chunks<'a, F: Future<Output = Result<Vec<Token>, Rejection>>>(
         &self,
@@ -54,9 +83,10 @@ impl ChunkScheduler {
         chunk: &'a [Identifier],
         tokenize_chunk: &impl Fn(&'a [Identifier]) -> F,
     ) -> Result<Vec<Token>, Rejection> {
-        let (hash, deadline) = (hash_chunk(chunk), Instant::now() + QUOTA_TIMEOUT);
+        let hash = hash_identifiers(chunk.iter().map(|identifier| &identifier.0[..]));
+        let deadline = Instant::now() + QUOTA_TIMEOUT;
         loop {
-            if let Some(tokens) = self.find_tokens(hash) {
+            if let Some(tokens) = find_tokens(&self.finished_chunks, hash) {
                 return Ok(tokens);
             }
             match tokenize_chunk(chunk).await {
@@ -73,17 +103,20 @@ impl ChunkScheduler {
             }
         }
     }
-
-    fn find_tokens(&self, hash: blake3::Hash) -> Option<Vec<Token>> {
-        let finished_chunks = self.finished_chunks.lock();
-        let (_, tokens) = finished_chunks.iter().find(|chunk| chunk.0 == hash)?;
-        Some(tokens.clone())
-    }
 }
 
-fn hash_chunk(chunk: &[Identifier]) -> blake3::Hash {
+fn find_tokens(
+    entries: &Mutex<VecDeque<(blake3::Hash, Vec<Token>)>>,
+    hash: blake3::Hash,
+) -> Option<Vec<Token>> {
+    let entries = entries.lock();
+    let (_, tokens) = entries.iter().find(|entry| entry.0 == hash)?;
+    Some(tokens.clone())
+}
+
+fn hash_identifiers<'a>(identifiers: impl Iterator<Item = &'a [u8]>) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
-    for Identifier(bytes) in chunk {
+    for bytes in identifiers {
         hasher.update(&bytes.len().to_le_bytes()).update(bytes);
     }
     hasher.finalize()
@@ -118,6 +151,33 @@ mod tests {
         let tokens = (scheduler.tokenize_chunks(&identifiers, RATE, tokenize_chunk)).await?;
         assert!(tokens == compute_tokens(&identifiers));
         Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_batch_is_tokenized_once_until_its_write_succeeds() {
+        let (scheduler, evaluation_count) = (ChunkScheduler::default(), Cell::new(0));
+        for (name, write_result, expected_count) in [
+            (b'a', Err(()), 1),
+            (b'b', Err(()), 2),
+            (b'a', Err(()), 2),
+            (b'a', Ok(()), 2),
+            (b'a', Ok(()), 3),
+        ] {
+            let expected_tokens = vec![Token([name; 16])];
+            let tokenize = async {
+                evaluation_count.update(|count| count + 1);
+                Ok(expected_tokens.clone())
+            };
+            let write = |tokens| {
+                assert!(expected_tokens == tokens);
+                std::future::ready(write_result)
+            };
+            let result = scheduler.write_batch(&[[name]], tokenize, write).await;
+            assert_eq!(
+                (result, evaluation_count.get()),
+                (write_result, expected_count)
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]

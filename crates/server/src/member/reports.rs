@@ -39,24 +39,25 @@ impl Node {
         allowance: Allowance,
         path: WritePath,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let reports = self
-            .tokenize_reports(reports, token_proofs, allowance)
-            .await?;
-        let outcomes = match allowance {
-            _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
-            Allowance::Live | Allowance::Background => self.store.save_reports(reports).await,
-            Allowance::Import => self.store.import_reports(reports).await,
+        let write = |reports| async move {
+            match allowance {
+                _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
+                Allowance::Live | Allowance::Background => self.store.save_reports(reports).await,
+                Allowance::Import => self.store.import_reports(reports).await,
+            }
         };
-        outcomes.map_err(convert_write_error)
+        self.tokenize_and_write(reports, token_proofs, allowance, write)
+            .await
     }
 
-    /// Evaluates the OPRF for each identifier whose token `token_proofs` does not prove.
-    pub async fn tokenize_reports(
+    /// Evaluates the OPRF for each identifier whose token `token_proofs` does not prove, and passes the reports to `write`.
+    pub async fn tokenize_and_write<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
         reports: Vec<ValidReport>,
         token_proofs: &[String],
         allowance: Allowance,
-    ) -> Result<Vec<StoredReport>, ReportError> {
+        write: impl FnOnce(Vec<StoredReport>) -> F,
+    ) -> Result<T, ReportError> {
         let proven = list_proven_tokens(&self.token_proof_key, &reports, token_proofs);
         let identifiers = reports.iter().flat_map(|report| &report.identifiers);
         let unproven = (identifiers.zip(&proven))
@@ -65,19 +66,32 @@ impl Node {
         let (mut indexes, mut distinct) = (HashMap::new(), Vec::new());
         let token_indexes = Vec::from_iter(unproven.map(|identifier| {
             *indexes.entry(identifier).or_insert_with(|| {
-                distinct.push(identifier);
+                distinct.push(identifier.clone());
                 distinct.len() - 1
             })
         }));
-        let distinct_tokens = self.tokenize_reported(&distinct, allowance).await?;
-        let mut evaluated =
-            (token_indexes.into_iter()).map_while(|index| distinct_tokens.get(index).copied());
-        let mut tokens = (proven.into_iter()).map_while(|token| token.or_else(|| evaluated.next()));
-        let reports = reports.into_iter().map(|report| StoredReport {
-            tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
-            content: report,
-        });
-        Ok(reports.collect())
+        let write_reports = |distinct_tokens: Vec<Token>| async move {
+            let mut evaluated =
+                (token_indexes.into_iter()).map_while(|index| distinct_tokens.get(index).copied());
+            let mut tokens =
+                (proven.into_iter()).map_while(|token| token.or_else(|| evaluated.next()));
+            let reports = Vec::from_iter(reports.into_iter().map(|report| StoredReport {
+                tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
+                content: report,
+            }));
+            write(reports).await.map_err(convert_write_error)
+        };
+        let distinct = Vec::from_iter(&distinct);
+        let tokenize = self.tokenize_reported(&distinct, allowance);
+        match allowance {
+            Allowance::Import => {
+                (self
+                    .chunk_scheduler
+                    .write_batch(&distinct, tokenize, write_reports))
+                .await
+            }
+            Allowance::Live | Allowance::Background => write_reports(tokenize.await?).await,
+        }
     }
 
     /// Replaces a saved report, and returns once three nodes hold `report` durably.

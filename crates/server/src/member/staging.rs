@@ -34,11 +34,9 @@ impl Node {
         // Both refuse a batch before it uses any of the import budget.
         self.select_write_path(false).await?;
         (self.store.wait_for_staging_capacity().await).map_err(convert_write_error)?;
-        let reports = self
-            .tokenize_reports(reports, &[], Allowance::Import)
-            .await?;
+        let write = |reports| self.store.stage_reports(reports);
         let (outcomes, positions) =
-            (self.store.stage_reports(reports).await).map_err(convert_write_error)?;
+            (self.tokenize_and_write(reports, &[], Allowance::Import, write)).await?;
         Ok((
             outcomes,
             positions.into_iter().map(format_position).collect(),
