@@ -33,3 +33,8 @@ byte for byte, what a correct writer produces for one case, the device `c-2` and
 **Tests.** `a_second_header_without_a_known_name_is_not_a_report`, `a_name_with_an_unquoted_delimiter_is_not_a_device`,
 `an_index_column_before_a_space_stops_the_import`, `the_rest_of_an_unquoted_line_break_is_not_a_report`, `a_split_name_with_punctuation_is_not_a_device`,
 `a_device_may_resemble_the_id_in_the_previous_column`, `known_issue_a_shift_of_every_row_makes_other_text_the_device`, `known_issue_a_word_among_device_ids_is_rejected`.
+
+## A shift of every row
+
+`c-1,c-2,d-1` under `cases,device,note` saved `c-2`, and a test had been changed to expect that. A row is now rejected if its device is numbered like the ID in the ignored column before it,
+and the ignored column after it has another kind of ID. A correct file with those bytes needs `--device-pattern` or `--column device=NAME`. The test is `a_shift_of_every_row_makes_no_other_text_the_device`.

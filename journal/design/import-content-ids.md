@@ -25,3 +25,13 @@ And the cause of a rejected row now names the ID that 0.4.0 derived from an ambi
 
 **Check.** Clusters of 0.4.0 and 0.5.0 imported `spellings.csv` at two members, as 24 and 16 reports, and each member retracted a different half. After the upgrade, imports with an admin token, with a `submit` token
 and without `--skip-invalid` changed no live or retracted ID. `a_file_with_aliases_that_an_earlier_release_imported_changes_nothing` repeats this from those releases' output.
+
+## Aliases that the file lacks
+
+The independent tester of the store, a model, imported rows at `me.com` with 0.5.0, and the same rows at `icloud.com` after an upgrade: a live one counted twice, and a retracted one again.
+Most aliases can be listed after all. The importer now also looks up the IDs under a provider's other domains, an IMEI without its check digit, a UDID with its hyphen, hexadecimal groups in upper case,
+and the former mobile numbers of Brazil and Argentina. Unlike a search, that finds retracted reports, and needs no OPRF.
+
+It costs 1 to 7 requests for each such identifier in a row without a `report_id`, at any store, since no store records which releases have filled it.
+An alias with arbitrary text, such as a 6to4 address, cannot be listed, and stays open.
+The tests are `a_row_keeps_the_id_of_an_alias_that_only_an_earlier_file_had` and `known_issue_an_alias_with_arbitrary_text_that_only_an_earlier_file_had_counts_twice`.

@@ -83,3 +83,23 @@ fn copy_stream(path: &Path) -> io::Result<File> {
     };
     Ok(copy)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_stream_is_named_by_its_content() {
+        let get_name = |content: &str| {
+            let (reader, mut writer) = io::pipe().unwrap();
+            writer.write_all(content.as_bytes()).unwrap();
+            drop(writer);
+            let path = format!("/dev/fd/{}", reader.as_raw_fd());
+            InputFile::open(Path::new(&path)).unwrap().name
+        };
+        assert_eq!(get_name("north"), get_name("north"));
+        assert_ne!(get_name("north"), get_name("south"));
+    }
+}

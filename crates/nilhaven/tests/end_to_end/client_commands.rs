@@ -276,6 +276,23 @@ fn a_statement_is_imported_only_after_a_choice_and_its_aliases_count_once() {
 }
 
 #[test]
+fn a_checkpoint_holds_under_another_token() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [member, ..] = create_clis(&cluster, &directory);
+    fs::write(directory.join("history.csv"), HISTORY).unwrap();
+    // A token that cannot save stops the import after its first checkpoint.
+    let fingerprints = ["first", "second"].map(|name| {
+        let created = member.run_for_json(&format!("token create {name} --scope query"));
+        let token = created["token"].as_str().unwrap();
+        member.assert_failure(&format!("import history.csv --token {token}"), "resumes it");
+        let checkpoint = fs::read(directory.join("history.csv.checkpoint")).unwrap();
+        let checkpoint: Value = serde_json::from_slice(&checkpoint).unwrap();
+        checkpoint["fingerprint"].as_str().unwrap().to_owned()
+    });
+    assert_eq!(fingerprints[0], fingerprints[1]);
+}
+
+#[test]
 fn reports_pass_through_pipes() {
     let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
     let [source, importer, restorer] = create_clis(&cluster, &directory);

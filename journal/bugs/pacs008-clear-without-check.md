@@ -1,0 +1,13 @@
+# The ISO 20022 example printed `CLEAR` for a creditor that it had not checked
+
+**Found by** the independent tester of inputs, a model.
+
+**How it showed.** A flagged LEI, a proxy of another type, an invalid contact, `UltmtCdtr`, and an IBAN or a routing number in `Othr/Id` gave `CLEAR`.
+
+**Cause.** It mapped few elements, and required only the account to be queried.
+
+**Fix.** It lists every identifying element, and prints `CLEAR` only if each was queried. It also maps Australian, Indian and Brazilian accounts, and takes any namespace of pacs.008.
+
+**Cost.** A creditor with a mistyped contact gets no verdict unless it is flagged.
+
+**Tests.** `test_the_example_clears_no_creditor_with_an_unchecked_identifier`.
