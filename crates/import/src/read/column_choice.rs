@@ -203,6 +203,10 @@ impl ColumnCheck<'_> {
                 .find(|field| self.has_values_of(*field, name, sample));
             let detected_field = self.detect_column_field(name, sample);
             let field = match competing_field {
+                // A bank's own account number has no bank code.
+                Some(field) if is_account(field) && !COUNTERPARTY_NAME.is_match(name) => {
+                    detected_field
+                }
                 Some(field) => detected_field.or(Some(field)),
                 None => detected_field.filter(|field| self.is_required(name, *field)),
             };

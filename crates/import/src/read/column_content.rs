@@ -24,7 +24,7 @@ pub(super) static BANK_CODE_NAME: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"(?i)sort.?code|routing|ifsc|bsb"));
 static PHONE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)phone|mobil|msisdn|caller|(\b|_)(t[eé]l|cell?($|[ _]|ular)|gsm)|whatsapp|handy|portable|m[oó]vil",
+        r"(?i)phone|mobil|msisdn|caller|(\b|_)(t[eé]l|cell?($|[ _]n[ou]|ular)|gsm)|whatsapp|handy|portable|m[oó]vil",
     )
 });
 static DEVICE_NAME: LazyLock<Regex> = LazyLock::new(|| {
@@ -46,7 +46,8 @@ static CARD_NAME: LazyLock<Regex> = LazyLock::new(|| {
 });
 static TAX_ID_NAME: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"(?i)cpf|cnpj|document|(\b|_)doc(\b|_)|tax"));
-static PIX_NAME: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i)pix([^e]|$)|^chave$"));
+static PIX_NAME: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i)pix([^e]|$)"));
+static UPI_NAME: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i)upi|vpa"));
 
 pub(super) fn is_account(field: Field) -> bool {
     use IdentifierType::{AuAccount, BrAccount, Iban, InAccount, UkAccount, UsAccount};
@@ -116,10 +117,20 @@ pub(super) fn detect_field(name: &str, text: &str, country: Option<&str>) -> Opt
         let may_be_value =
             || may_be_value_of(Field::Identifier(*identifier_type), name, text, country);
         match identifier_type {
-            Iban | Email | Upi | Lei => is_value_or_list(text, is_valid),
+            Iban | Email | Lei => is_value_or_list(text, is_valid),
+            // An account on a host has the same form.
+            Upi => {
+                (has_name(&UPI_NAME)
+                    || has_name(&COUNTERPARTY_NAME)
+                    || text.starts_with(char::is_numeric))
+                    && may_be_value()
+            }
             Cpf | Cnpj => (has_name(&TAX_ID_NAME) || text.contains('.')) && is_valid(text),
             Card => has_name(&CARD_NAME) && may_be_value(),
-            Phone => (has_name(&PHONE_NAME) || text.starts_with('+')) && may_be_value(),
+            Phone => {
+                (has_name(&PHONE_NAME) && !is_key_name(name) || text.starts_with('+'))
+                    && may_be_value()
+            }
             Pix | Ip | Device => may_be_value(),
             UkAccount | UsAccount | InAccount | BrAccount | AuAccount => {
                 (has_name(&ACCOUNT_NAME) || has_name(&COUNTERPARTY_NAME))

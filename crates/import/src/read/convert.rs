@@ -239,6 +239,8 @@ impl RowValues {
                 .parse_value(Field::ExpiresAt, parse_time)?
                 .filter(|time| *time != jiff::Timestamp::MAX),
             level: self.parse_value(Field::Level, |text| {
+                // A data frame writes a column with empty cells as floating-point numbers.
+                let text = text.strip_suffix(".0").unwrap_or(text);
                 text.parse().or(Err("expected an integer from 1 to 4"))
             })?,
             revision: self

@@ -162,6 +162,12 @@ fn a_screening_ignores_no_kind_of_identifier_unasked() {
     let content = "customer,account,name,email,balance,opened,version,reviewed_by,order\n\
          100000017,12345678,Ann,a@example.org,+1234567.89,2020-01-05,5.12.0.1,bo@bank.example,4111111111111111\n";
     assert_eq!(check_screening(content, &[]), "");
+    for content in [
+        "email,phone_id,cell_id,login\na@example.org,48120937,234150012345,ann@corp\n",
+        &format!("type,value,account\niban,{OWN_IBAN},12345678\n"),
+    ] {
+        assert_eq!(check_screening(content, &[]), "");
+    }
 }
 
 #[test]
@@ -230,4 +236,13 @@ fn a_pix_key_that_its_row_calls_a_phone_number_is_no_cpf() {
         "tipo_chave;pix_key\nCelular;11987650034\nPHONE;+5511987650034\nCPF;52998224725\n";
     assert_lines(content, &["+5511987650034", "52998224725"], &[2], &[]);
     assert_lines(r#"{"keyType":"PHONE","pix":"11987650034"}"#, &[], &[1], &[]);
+}
+
+#[test]
+#[should_panic(expected = "the address is ignored")]
+fn known_issue_one_address_among_many_names_in_an_ignored_column_is_not_noticed() {
+    let rows =
+        String::from_iter((0..5_000).map(|index| format!("u{index}@example.org,Shop {index}\n")));
+    let content = format!("email,payee\n{rows}a@example.org,mule@example.org\n");
+    assert_ne!(check_screening(&content, &[]), "", "the address is ignored");
 }

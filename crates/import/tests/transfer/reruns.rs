@@ -316,6 +316,26 @@ async fn known_issue_an_alias_with_arbitrary_text_that_only_an_earlier_file_had_
 }
 
 #[tokio::test]
+#[should_panic(expected = "the row counts twice")]
+async fn known_issue_an_alias_counts_twice_if_its_file_precedes_an_earlier_releases_export() {
+    let (client, member) = start_member().await;
+    let export = include_str!("../data/aliases-saved-by-0.4.0.jsonl");
+    import_text(&client, format_file("email", &["payee@ya.ru"])).await;
+    assert_eq!(import_text(&client, export).await.1, "");
+    let report_ids = export.lines().map(|line| {
+        serde_json::from_str::<ReportRequest>(line)
+            .unwrap()
+            .report_id
+    });
+    let expected_count = std::collections::BTreeSet::from_iter(report_ids).len();
+    assert_eq!(
+        count_live_reports(&member),
+        expected_count,
+        "the row counts twice"
+    );
+}
+
+#[tokio::test]
 async fn another_role_is_a_conflict_in_any_spelling() {
     let format_row = |identifier, role| {
         format!(
