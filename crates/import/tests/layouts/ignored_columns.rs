@@ -27,7 +27,8 @@ fn format_iban(number: u64) -> String {
 
 #[test]
 fn a_second_column_is_compared_in_every_row() {
-    let format_files: [fn(u64, Option<&str>) -> [String; 2]; 5] = [
+    type RowFormat = fn(u64, Option<&str>) -> [String; 2];
+    let row_formats: [RowFormat; 5] = [
         |index, other| {
             [
                 format_iban(index),
@@ -59,7 +60,7 @@ fn a_second_column_is_compared_in_every_row() {
             ]
         },
     ];
-    for format_row in format_files {
+    for format_row in row_formats {
         for differing_index in [None, Some(5_000)] {
             let rows = (1..6_000).map(|index| {
                 format_row(
