@@ -92,7 +92,7 @@ pub(crate) fn get_step(frame: &Frame) -> Steps {
         Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => match request {
             RecoveryRequest::ReadEpoch => 3,
             RecoveryRequest::SyncEpoch(..)
-            | RecoveryRequest::RevokeMarker
+            | RecoveryRequest::RevokeMarker(_)
             | RecoveryRequest::AnnounceEpoch(_) => 4,
             RecoveryRequest::Confirm(_) => 5,
             RecoveryRequest::Fence(_)

@@ -303,7 +303,7 @@ impl Recovery {
         };
         match (&mut self.round.request, reply) {
             (Request::SyncEpoch(..), Reply::Synced)
-            | (Request::Confirm(_) | Request::RevokeMarker, Reply::Confirmed) => {}
+            | (Request::Confirm(_) | Request::RevokeMarker(_), Reply::Confirmed) => {}
             (Request::SyncEpoch(..) | Request::Confirm(_), Reply::Epoch(_)) => {
                 self.start_over_after_backoff(now);
                 return Ok(());
@@ -505,6 +505,13 @@ impl Recovery {
             state.attestation == Some(Attestation::Marker) && superseded & (1 << local) == 0;
         self.marker_epoch = has_marker.then_some(state.confirmed_epoch);
         self.merge_recoveries(&mut registers.attestor);
+        let reported_epochs = std::array::from_fn(|index| {
+            let epochs = self
+                .sources
+                .values()
+                .map(|source| source.state.recovery_epochs[index]);
+            epochs.max().unwrap_or_default()
+        });
         self.sources
             .retain(|aggregator, _| selected & (1 << aggregator) != 0);
         // Among a quorum of recovered stores, one is intact and holds the result of a handover.
@@ -529,7 +536,11 @@ impl Recovery {
         if superseded == 0 {
             self.start_epoch_sync(now);
         } else {
-            self.start_round(RecoveryRequest::RevokeMarker, superseded, now);
+            self.start_round(
+                RecoveryRequest::RevokeMarker(reported_epochs),
+                superseded,
+                now,
+            );
         }
     }
 
@@ -580,7 +591,7 @@ impl Recovery {
         let sources = self.get_source_bits();
         match self.round.request {
             RecoveryRequest::ReadEpoch | RecoveryRequest::AnnounceEpoch(_) => {}
-            RecoveryRequest::RevokeMarker => self.start_epoch_sync(now),
+            RecoveryRequest::RevokeMarker(_) => self.start_epoch_sync(now),
             RecoveryRequest::SyncEpoch(..) => {
                 // Any other process of this node now gets a higher epoch.
                 if self.marker_epoch.is_some() {

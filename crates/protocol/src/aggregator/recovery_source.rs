@@ -4,7 +4,7 @@ use std::io;
 
 use nilhaven_manifest::NodeId;
 
-use super::attestation::{revoke_marker, save_recoveries};
+use super::attestation::save_recoveries;
 use super::registers::Registers;
 use crate::decision_store::{BucketSnapshot, DecisionStore, DiskState};
 use crate::message::{AcceptorMessage, Outbox, RecoveryReply, RecoveryRequest, SourceState};
@@ -98,10 +98,8 @@ pub(super) fn answer_request<S: DecisionStore>(
                 read_epoch(registers)
             }
         }
-        RecoveryRequest::RevokeMarker => {
-            revoke_marker(&mut registers.store)?;
-            RecoveryReply::Confirmed
-        }
+        // The acceptor has applied it.
+        RecoveryRequest::RevokeMarker(_) => RecoveryReply::Confirmed,
         RecoveryRequest::AnnounceEpoch(epoch) => {
             if is_voting {
                 registers.raise_epoch(*epoch)?;

@@ -301,8 +301,9 @@ pub enum RecoveryRequest {
     },
     /// Round 4, after all values.
     ReadWatermark,
-    /// Before round 2: discard the marker, which is superseded, and stop voting.
-    RevokeMarker,
+    /// Before round 2: discard the marker and stop voting, if these recoveries supersede them. The sender's
+    /// view of the receiver may be older than that node's own last recovery.
+    RevokeMarker(RecoveryEpochs),
     /// After round 3 and after the last round, to the nodes that were no source: write this epoch if voting.
     AnnounceEpoch(u32),
     /// Round 4: reject epochs below this one, then list the first page of bucket digests.
@@ -473,7 +474,7 @@ impl AcceptorMessage {
                     RecoveryRequest::SyncEpoch(..)
                     | RecoveryRequest::Confirm(_)
                     | RecoveryRequest::Fence(_)
-                    | RecoveryRequest::RevokeMarker
+                    | RecoveryRequest::RevokeMarker(_)
                     | RecoveryRequest::AnnounceEpoch(_),
                 ..
             } => sender == receiver,

@@ -124,7 +124,7 @@ fn each_message_is_permitted_only_between_its_roles() {
                         RecoveryRequest::SyncEpoch(..)
                             | RecoveryRequest::Confirm(_)
                             | RecoveryRequest::Fence(_)
-                            | RecoveryRequest::RevokeMarker
+                            | RecoveryRequest::RevokeMarker(_)
                             | RecoveryRequest::AnnounceEpoch(_)
                     );
                     !is_write && link == (SECOND_COMMITTEE, FIRST_COMMITTEE)

@@ -431,7 +431,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
         RecoveryRequest::ReadWatermark,
         RecoveryRequest::ListBuckets,
         RecoveryRequest::ListBucketsFrom(1_800_000_001),
-        RecoveryRequest::RevokeMarker,
+        RecoveryRequest::RevokeMarker([2; _]),
         RecoveryRequest::AnnounceEpoch(2),
     ];
     let replies = [

@@ -295,3 +295,42 @@ fn recovery_with_a_marker_waits_until_its_sources_have_synced_the_record() {
         assert_eq!(cluster.is_voting(A[0]), is_voting);
     }
 }
+
+#[test]
+fn recovery_with_an_outdated_reply_does_not_revoke_the_marker_of_its_sender() {
+    let mut cluster = start_cluster(1, 3600);
+    let is_reply = |frame: &Frame| {
+        matches!(
+            frame.message,
+            Message::Acceptor(AcceptorMessage::RecoveryReply { .. })
+        )
+    };
+    // a0 hears only from a1, which then restarts and recovers.
+    cluster.hold_frames(move |frame| {
+        is_reply(frame) && frame.receiver == A[0] && A[2..].contains(&frame.sender)
+    });
+    cluster.restart_node(A[0], ProcessKilled);
+    cluster.run_for(BALLOT_TIME);
+    cluster.hold_frames(move |frame| {
+        is_reply(frame) && frame.receiver == A[0] || frame.sender == A[0]
+    });
+    cluster.restart_node(A[1], ProcessKilled);
+    cluster.run_for(RECOVERY_TIME);
+    assert_voting(&cluster, &A[1..]);
+
+    cluster.drop_held_frames();
+    cluster.hold_frames(move |frame| {
+        is_reply(frame) && (frame.sender, frame.receiver) == (A[1], A[0])
+    });
+    let is_revocation = |frame: &Frame| {
+        matches!(
+            get_recovery_request(frame),
+            Some(RecoveryRequest::RevokeMarker(_))
+        )
+    };
+    assert_eq!(
+        cluster.run_until_frame(SECOND, is_revocation),
+        Some((A[0], A[1]))
+    );
+    assert_voting(&cluster, &A[1..]);
+}

@@ -155,7 +155,8 @@ fn known_issue_an_aggregator_keeps_its_peers_in_recovery() {
     cluster.alter_frames(|frame| {
         if frame.sender == A[2] && matches!(frame.message, Message::Coordinator(_)) {
             frame.message =
-                crate::false_ballots::wrap_request(RecoveryRequest::RevokeMarker).into();
+                crate::false_ballots::wrap_request(RecoveryRequest::RevokeMarker([u32::MAX; _]))
+                    .into();
         }
     });
     assert_verdicts_resume(&mut cluster);
