@@ -383,3 +383,10 @@ fn an_unlisted_word_is_a_device_unless_it_recurs() {
     let content = "report_id,device\n1,Puhelin\n2,Tietokone\n3,Puhelin\n4,Puhelin\n";
     assert_refusal(content, &[], "has words");
 }
+
+#[test]
+#[should_panic(expected = "the row has only words")]
+fn known_issue_a_list_of_devices_that_are_all_words_needs_a_pattern() {
+    let devices = ["deviceA", "deviceB"];
+    assert_lines("device\ndeviceA\ndeviceB\n", &devices, &[], &[]);
+}
