@@ -31,6 +31,7 @@ VERDICT = {
     "member_count": 40,
     "complete": False,
     "may_include_expired": True,
+    "may_use_former_report_age": True,
     "identifiers": [
         {"verdict": "known_fraud", "score_sum": 7, "flagged_by": 2},
         {"verdict": "suspicious", "score_sum": 0, "flagged_by": 0, "tampered": True},

@@ -116,6 +116,10 @@ pub struct VerdictResponse {
     /// depend on any report, and is serialized only if true.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_include_expired: bool,
+    /// Whether the manifest lets members count before they have applied its `max_report_age_days`, so that a report
+    /// may count, or be missing, by an earlier maximum. It depends on no member, and is serialized only if true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_use_former_report_age: bool,
     /// One entry per identifier, in the order of the request.
     pub identifiers: Vec<IdentifierEntry>,
 }

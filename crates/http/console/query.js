@@ -54,6 +54,7 @@ async function submitQuery(form) {
     createTable(["Normalized identifier", "Verdict", "Flagged by", "Score sum"], rows),
     ...[...explanations].map((text) => createElement("p", "note", text)),
     ...(answer.may_include_expired ? [createElement("p", "note", "A member was checked by standby, so a report that has expired since it stopped may still count.")] : []),
+    ...(answer.may_use_former_report_age ? [createElement("p", "note", "The maximum report age is changing, so a member may still count its reports by the previous one.")] : []),
     ...errors,
     footer,
   ];

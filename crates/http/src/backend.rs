@@ -521,6 +521,8 @@ pub enum QueryOutcome {
         members_counted: u16,
         /// See [`nilhaven_api::VerdictResponse::may_include_expired`].
         may_include_expired: bool,
+        /// See [`nilhaven_api::VerdictResponse::may_use_former_report_age`].
+        may_use_former_report_age: bool,
         /// Number of members in the manifest.
         member_count: u16,
         /// The threshold k.

@@ -136,6 +136,7 @@ mod tests {
             responders,
             members_counted: responders,
             may_include_expired: false,
+            may_use_former_report_age: false,
             member_count: 40,
             min_responders: 2,
             identifiers: Vec::new(),

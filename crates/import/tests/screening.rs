@@ -101,6 +101,7 @@ async fn answer_query(
         member_count: 4,
         is_complete,
         may_include_expired: false,
+        may_use_former_report_age: false,
         identifiers: values.iter().map(create_entry).collect(),
     };
     node.answered_values

@@ -35,6 +35,10 @@ pub struct Manifest {
     /// The number of UTC days after that of its confirmation on which a report counts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_report_age_days: Option<u32>,
+    /// Whether a member or its cover counts before it has applied [`Self::max_report_age_days`] to all its
+    /// reports. Every verdict of this version says so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allows_former_report_age: bool,
     /// The `[scorer]` that members should configure, as an inline TOML table. Nothing enforces it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recommended_scorer: Option<String>,
@@ -227,6 +231,11 @@ impl Manifest {
             .all(|entry| entry.declaration.shares_details)
     }
 
+    /// Returns the [`Self::max_report_age_days`] that a member must have applied in order to count, or `None` if any will do.
+    pub fn get_required_report_age(&self) -> Option<Option<u32>> {
+        (!self.allows_former_report_age).then_some(self.max_report_age_days)
+    }
+
     /// Returns the entry of the member called `name`.
     pub fn find_member(&self, name: &str) -> Option<&MemberEntry> {
         self.members.iter().find(|entry| entry.name == name)
@@ -264,13 +273,16 @@ impl Manifest {
     /// [`Self::roster`] and [`MemberEntry::declaration`], format 3 [`Self::authenticates_sums`],
     /// and format 4 [`MemberEntry::is_staged`], [`Declaration::shares_details`],
     /// [`Self::cohort_successors`],
-    /// [`Self::max_report_age_days`] and [`Self::recommended_scorer`].
+    /// [`Self::max_report_age_days`] and [`Self::recommended_scorer`], and format 5
+    /// [`Self::allows_former_report_age`].
     pub fn get_format(&self) -> u32 {
         let has_declaration = self
             .members
             .iter()
             .any(|entry| !entry.declaration.is_empty());
-        if self
+        if self.allows_former_report_age {
+            5
+        } else if self
             .members
             .iter()
             .any(|entry| entry.is_staged || entry.declaration.shares_details)
@@ -324,6 +336,7 @@ impl Manifest {
             cohort_successors: BTreeMap::new(),
             policy: terms.policy,
             max_report_age_days: None,
+            allows_former_report_age: false,
             recommended_scorer: None,
             retention_s: terms.retention_s,
             normalization_version: nilhaven_identifier::NORMALIZATION_VERSION,

@@ -9,7 +9,7 @@ use crate::{Manifest, ManifestError};
 
 /// The largest encoded manifest. 1,024 members with 7 aggregators need about 8 MiB.
 pub const MAX_MANIFEST_BYTES: usize = 12 << 20;
-const MAX_FORMAT_VERSION: u32 = 4;
+const MAX_FORMAT_VERSION: u32 = 5;
 
 /// One aggregator's approval of a manifest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -70,6 +70,19 @@ fn format_4_keeps_its_hash_signatures_and_bytes() {
 }
 
 #[test]
+fn format_5_keeps_its_hash_signatures_and_bytes() {
+    let text = include_str!("fixtures/v5-genesis.json");
+    let genesis = SignedManifest::from_bytes(text.as_bytes()).unwrap();
+    genesis.verify_genesis().unwrap();
+    assert_eq!(genesis.to_bytes(), text.as_bytes());
+    let downgraded = text
+        .replace("\"format\": 5", "\"format\": 4")
+        .replace("\"allows_former_report_age\": true,", "");
+    let downgraded = SignedManifest::from_bytes(downgraded.as_bytes()).unwrap();
+    assert!(downgraded.verify_genesis().is_err());
+}
+
+#[test]
 fn a_version_of_format_4_may_follow_each_earlier_format() {
     let fixtures = [
         GENESIS,
@@ -100,8 +113,8 @@ fn reformatting_the_json_keeps_the_hash() {
 fn unreadable_input_names_its_cause() {
     let parse = |bytes: &[u8]| SignedManifest::from_bytes(bytes).unwrap_err();
     assert!(matches!(
-        parse(br#"{"format": 5, "other": 1}"#),
-        ManifestError::UnsupportedFormat(5)
+        parse(br#"{"format": 6, "other": 1}"#),
+        ManifestError::UnsupportedFormat(6)
     ));
     assert!(matches!(
         parse(&vec![b' '; MAX_MANIFEST_BYTES + 1]),

@@ -46,7 +46,7 @@ pub struct Changes {
     pub outdated_shards: Vec<Range<u16>>,
     /// The days from the store's current one for which every shard has levels.
     pub unix_days: RangeInclusive<u32>,
-    /// The maximum report age that the store has applied to all reports.
+    /// The maximum report age that the store has applied to all reports. During a change it is 0, which no manifest has.
     pub max_report_age_days: Option<u32>,
     /// The tokens that changed since their shards' scans; `None` if they exceed the request's
     /// `limit` or a label is missing.
@@ -86,7 +86,7 @@ pub enum StoreReply {
     /// The view.
     ReadChanges(Option<Changes>),
     /// Replaces [`Self::ReadChanges`] while the store's scorer lacks an input, its expiry has a backlog, or it
-    /// applies a new maximum report age.
+    /// lacks a maximum report age that the manifest requires.
     UnknownLevels,
     /// Replaces [`Self::ReadChanges`] while the node cannot tell the UTC day, from which a version's days start.
     UnknownDay,

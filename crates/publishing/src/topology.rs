@@ -47,7 +47,8 @@ pub struct Topology {
     pub(crate) majority: u32,
     pub(crate) min_responders: u16,
     pub(crate) cohort_size: u16,
-    pub(crate) max_report_age_days: Option<u32>,
+    /// See [`Manifest::get_required_report_age`].
+    pub(crate) required_report_age: Option<Option<u32>>,
     /// The hash of the newest version that the local member has approved.
     pub(crate) approved_hash: [u8; 32],
     pub(crate) owners: BTreeMap<MemberId, Assignment>,
@@ -85,7 +86,7 @@ impl Topology {
             majority: manifest.threshold().into(),
             min_responders: manifest.min_responders,
             cohort_size: manifest.cohort_size,
-            max_report_age_days: manifest.max_report_age_days,
+            required_report_age: manifest.get_required_report_age(),
             approved_hash: manifest.hash(),
             owners,
         }

@@ -41,6 +41,8 @@ pub struct ManifestChanges {
     pub known_fraud_flagged_by: Option<u32>,
     /// A new [`Manifest::max_report_age_days`].
     pub max_report_age_days: Option<Option<u32>>,
+    /// A new [`Manifest::allows_former_report_age`]. By default a change of the maximum after version 1 sets it.
+    pub allows_former_report_age: Option<bool>,
     /// A new [`Manifest::recommended_scorer`].
     pub recommended_scorer: Option<Option<String>>,
     /// A new retention period.
@@ -177,7 +179,14 @@ impl ManifestChanges {
             &mut draft.policy.known_fraud_flagged_by,
             self.known_fraud_flagged_by,
         );
+        // Otherwise every member would be omitted at once, until it has gone through its reports.
+        draft.allows_former_report_age |= draft.version > 1
+            && (self.max_report_age_days).is_some_and(|days| days != draft.max_report_age_days);
         assign_if_some(&mut draft.max_report_age_days, self.max_report_age_days);
+        assign_if_some(
+            &mut draft.allows_former_report_age,
+            self.allows_former_report_age,
+        );
         assign_if_some(
             &mut draft.recommended_scorer,
             self.recommended_scorer.clone(),

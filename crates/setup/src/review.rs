@@ -221,10 +221,14 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
     changes
 }
 
-fn list_optional_settings(manifest: &Manifest) -> [(&'static str, Option<String>); 2] {
+fn list_optional_settings(manifest: &Manifest) -> [(&'static str, Option<String>); 3] {
     let max_age = manifest.max_report_age_days.map(|days| days.to_string());
     [
         ("max_report_age_days", max_age),
+        (
+            "allows_former_report_age",
+            (manifest.allows_former_report_age).then(|| "true".to_owned()),
+        ),
         ("recommended_scorer", manifest.recommended_scorer.clone()),
     ]
 }

@@ -39,10 +39,8 @@ pub struct Changes {
     pub outdated_shards: Vec<Range<u16>>,
     /// The days from the current one for which every shard has levels. Those of other days are arbitrary.
     pub unix_days: RangeInclusive<u32>,
-    /// The maximum report age that applies to all reports.
+    /// The maximum report age that applies to all reports. While some have a former one it is 0, which no manifest has.
     pub max_report_age_days: Option<u32>,
-    /// Whether some reports still have a former maximum.
-    has_age_sweep: bool,
     /// Each token whose levels differ from its shard's, with the base levels and the current levels.
     /// `None` if a range has no label, or if there are more changes than the caller's limit.
     pub changes: Option<Vec<(TokenHash, DayLevels, DayLevels)>>,
@@ -148,19 +146,18 @@ impl Store {
     /// levels are unknown, as during a mass expiry at another time than midnight, so that none is published.
     pub async fn read_changes(&self, limit: usize) -> Result<Changes, StoreError> {
         let current = self.inner.node.get_replica()?.storage.machine.get_current();
-        if current.progress.get_usable_scorer().is_none() || current.state.has_expiry_backlog() {
+        if current.progress.get_usable_scorer().is_none()
+            || current.state.has_expiry_backlog()
+            || !(self.inner.node.expiry_check).has_required_age(&current.progress)
+        {
             return Err(StoreError::UnknownLevels);
         }
         let unix_time_ms = self.inner.node.expiry_check.get_unix_ms() as i64;
         let read = move || current.state.read_changes(limit, unix_time_ms);
         let changes = self.inner.runtime.spawn_blocking(read).await;
-        let changes = changes
+        Ok(changes
             .map_err(|_| Unavailability::Stopped)?
-            .ok_or(Unavailability::StorageFailure)?;
-        match changes.has_age_sweep {
-            true => Err(StoreError::UnknownLevels),
-            false => Ok(changes),
-        }
+            .ok_or(Unavailability::StorageFailure)?)
     }
 
     /// Makes acknowledgements of saves and retractions wait for the leader's `gate`.
@@ -246,10 +243,8 @@ impl State {
                 all_shards.staging.is_outdated(build.id)
                     || has_missed_rotation(build, progress, unix_time_ms)
             };
-            let applied_days = progress.age_limit.get_applied_days();
             Changes {
-                max_report_age_days: applied_days.flatten(),
-                has_age_sweep: applied_days.is_none(),
+                max_report_age_days: progress.age_limit.get_applied_days().unwrap_or(Some(0)),
                 position: progress.get_position(),
                 token_count: self.index.len() as u64,
                 outdated_shards: (all_shards.builds.values())

@@ -47,7 +47,7 @@ pub(crate) struct ExpiryCheck {
     time_range_source: RwLock<Option<TimeRangeSource>>,
     /// How far the leader's clock may be behind this node's, although both are right.
     leader_offset_ms: AtomicU64,
-    /// The argument of [`Store::require_report_age`], once it has been called.
+    /// The argument of [`Store::require_report_age`].
     required_age_days: RwLock<Option<Option<u32>>>,
     /// Serializes the checks, so that none overwrites a result for a later requirement.
     update_lock: Mutex<()>,
@@ -70,7 +70,7 @@ impl ExpiryCheck {
         get_boot_time_ms().saturating_add_signed(self.time_offset_ms.load(Ordering::Relaxed))
     }
 
-    fn has_required_age(&self, progress: &Progress) -> bool {
+    pub(crate) fn has_required_age(&self, progress: &Progress) -> bool {
         (self.required_age_days.read())
             .is_none_or(|days| progress.age_limit.get_applied_days() == Some(days))
     }
@@ -105,11 +105,15 @@ impl Store {
         check.leader_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
-    /// Makes expiry uncertain while the maximum report age that applies to all reports is not `days`.
-    pub fn require_report_age(&self, days: Option<u32>) {
+    /// Makes expiry uncertain while the maximum report age that applies to all reports is not `required_days`.
+    /// `None` allows any maximum, and a sweep.
+    pub fn require_report_age(&self, required_days: Option<Option<u32>>) {
         let node = &self.inner.node;
-        let previous = node.expiry_check.required_age_days.write().replace(days);
-        if previous != Some(days)
+        let previous = std::mem::replace(
+            &mut *node.expiry_check.required_age_days.write(),
+            required_days,
+        );
+        if previous != required_days
             && let Ok(replica) = node.get_replica()
         {
             check_expiry(node, &replica);

@@ -85,6 +85,7 @@ class VerdictResponse:
     `members_counted` of the consortium's `member_count` members have their reports in the sums,
     and `responders` of those answered live. Unless `complete`, `clear` may miss a report.
     With `may_include_expired`, a covered member's report may count after its expiry.
+    With `may_use_former_report_age`, a report may count, or be missing, by an earlier maximum age.
     """
 
     query_id: UUID
@@ -96,6 +97,7 @@ class VerdictResponse:
     member_count: int
     complete: bool
     may_include_expired: bool = False
+    may_use_former_report_age: bool = False
 
     def __str__(self) -> str:
         prefix = "" if self.complete else "incomplete: "
@@ -279,4 +281,5 @@ def decode_query_response(body: JsonObject) -> VerdictResponse | Refusal:
         member_count=body["member_count"],
         complete=body["complete"],
         may_include_expired=body.get("may_include_expired", False),
+        may_use_former_report_age=body.get("may_use_former_report_age", False),
     )

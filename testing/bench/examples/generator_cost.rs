@@ -70,6 +70,7 @@ impl MemberBackend for DelayBackend {
             responders: 40,
             members_counted: 40,
             may_include_expired: false,
+            may_use_former_report_age: false,
             member_count: 40,
             min_responders: 20,
             identifiers: vec![result; query.identifiers.len()],

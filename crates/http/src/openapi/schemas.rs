@@ -176,6 +176,10 @@ fn build_query_schemas() -> Value {
             "boolean",
             "Present if a member is covered: its reports can count until the midnight UTC after their expiry.",
         ),
+        "may_use_former_report_age": describe_type(
+            "boolean",
+            "Present while the manifest lets members count by an earlier `max_report_age_days`: a report can count although it is too old, or be missing although it is not.",
+        ),
         "identifiers": describe_nonempty_array("IdentifierEntry", MAX_QUERY_IDENTIFIERS),
     });
     let refusal = json!({
@@ -220,7 +224,7 @@ fn build_query_schemas() -> Value {
                 },
             },
         },
-        "VerdictResponse": describe_object(verdict, &["may_include_expired"]),
+        "VerdictResponse": describe_object(verdict, &["may_include_expired", "may_use_former_report_age"]),
         "RefusalResponse": describe_object(refusal, &[]),
         "IdentifierEntry": {
             "oneOf": [reference_schema("IdentifierResult"), reference_schema("SkippedIdentifier")],

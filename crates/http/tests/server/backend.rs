@@ -192,6 +192,7 @@ impl MemberBackend for MockBackend {
             responders: 4,
             members_counted: 4,
             may_include_expired: false,
+            may_use_former_report_age: false,
             member_count: 4,
             min_responders: 2,
             identifiers,

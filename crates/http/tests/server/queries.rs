@@ -45,6 +45,7 @@ async fn final_answers_have_pinned_bytes() {
         responders: 36,
         members_counted: 39,
         may_include_expired: false,
+        may_use_former_report_age: false,
         member_count: 40,
         min_responders: 20,
         identifiers,

@@ -210,6 +210,7 @@ mod tests {
             member_count: 6,
             is_complete: false,
             may_include_expired: false,
+            may_use_former_report_age: false,
             identifiers: Vec::new(),
         };
         assert_eq!(

@@ -232,7 +232,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
             .into_iter()
             .chain((store.unscored_count > 0).then_some(pending))
             .chain(store.clock_error.clone())
-            .chain(store.report_age_pending.then(|| "verdicts omit this member until a change of max_report_age_days has reached all its reports".to_owned()))
+            .chain(store.report_age_pending.then(|| "a change of max_report_age_days has not reached all reports; unless the manifest has allows_former_report_age, verdicts omit this member until it has".to_owned()))
             .chain(store.scorer_overridden.then(|| mismatch.to_owned()))
     });
     let is_scorer_different =

@@ -28,6 +28,8 @@ pub enum Outcome {
         counts: MemberCounts,
         /// Whether a member is covered. It is false for a value of an earlier release, whose answer must not change.
         may_include_expired: bool,
+        /// `allows_former_report_age`, in the manifest version of the value.
+        may_use_former_report_age: bool,
         /// The number of members in the manifest version of the value.
         member_count: u16,
         /// k, in the manifest version of the value.
@@ -233,6 +235,7 @@ impl Opening {
                 identifiers,
                 counts,
                 may_include_expired: shares.has_flags && counts.counted > counts.live,
+                may_use_former_report_age: manifest.allows_former_report_age,
                 member_count: version.consortium.counted_member_count as u16,
                 min_responders,
             }),

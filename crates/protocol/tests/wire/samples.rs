@@ -287,6 +287,7 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
         )],
         counts: COUNTS,
         may_include_expired: true,
+        may_use_former_report_age: false,
         member_count: 40,
         min_responders: 20,
     };

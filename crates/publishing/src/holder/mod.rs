@@ -64,8 +64,8 @@ pub(crate) struct Holder {
     owners: BTreeMap<MemberId, OwnerState>,
     /// The versions that no batch is answered from. They stay in the inventory, since a later minimum may allow them.
     outdated_versions: VersionSet,
-    /// The manifest's. A version with another maximum is kept, since a later manifest may restore it.
-    max_report_age_days: Option<u32>,
+    /// The manifest's. A version with another maximum is kept, since a later manifest may allow it.
+    required_report_age: Option<Option<u32>>,
     /// Without the day the node could answer from no version, so its inventory lists none.
     pub is_day_known: bool,
     memory_limit_bytes: usize,
@@ -80,7 +80,7 @@ impl Holder {
             opener: Opener::new(context.member, secret_key),
             owners: BTreeMap::new(),
             outdated_versions: VersionSet::new(),
-            max_report_age_days: None,
+            required_report_age: Some(None),
             is_day_known: true,
             memory_limit_bytes: usize::MAX,
             has_discarded: false,
@@ -93,7 +93,7 @@ impl Holder {
     /// Discards the data of owners that this member no longer holds for. If only its kind changes,
     /// it keeps what it has until the owner, which may be absent, publishes for the new one.
     pub fn apply_topology(&mut self, context: &Context) {
-        self.max_report_age_days = context.topology.max_report_age_days;
+        self.required_report_age = context.topology.required_report_age;
         self.opener.forget_key_blocks();
         for state in self.owners.values_mut() {
             (state.replica).verify_payloads(|header| {
@@ -314,7 +314,7 @@ impl Holder {
     pub fn create_inventory(&self) -> Inventory {
         let list_versions = |state: &OwnerState| VersionList {
             kind: state.kind,
-            versions: (state.replica.list_usable(self.max_report_age_days))
+            versions: (state.replica.list_usable(self.required_report_age))
                 .filter(|_| self.is_day_known)
                 .map(|(stamp, version)| (stamp, PayloadId(version.id().0)))
                 .collect(),
@@ -338,7 +338,7 @@ impl Holder {
             let mut holdings = Holdings::default();
             for (&owner, state) in &self.owners {
                 let versions =
-                    (state.replica.list_usable(self.max_report_age_days)).filter(|(_, held)| {
+                    (state.replica.list_usable(self.required_report_age)).filter(|(_, held)| {
                         !self
                             .outdated_versions
                             .contains(&(owner, PayloadId(held.id().0)))

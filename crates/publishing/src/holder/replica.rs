@@ -202,13 +202,13 @@ impl Replica {
         (self.versions.iter()).filter_map(|(&stamp, version)| Some((stamp, version.held.as_ref()?)))
     }
 
-    /// Like [`Self::list_complete`], but only the versions whose owner had applied `max_report_age_days`.
+    /// Like [`Self::list_complete`], but only the versions whose owner had applied `required_age`, if there is one.
     pub fn list_usable(
         &self,
-        max_report_age_days: Option<u32>,
+        required_age: Option<Option<u32>>,
     ) -> impl Iterator<Item = (Stamp, &Arc<HeldVersion>)> {
         (self.list_complete()).filter(move |(stamp, _)| {
-            self.versions[stamp].max_report_age_days == max_report_age_days
+            required_age.is_none_or(|days| self.versions[stamp].max_report_age_days == days)
         })
     }
 

@@ -63,3 +63,16 @@ fn absent_owner_is_covered_only_under_the_maximum_report_age_that_it_has_applied
         assert_eq!(is_planned(&cluster), days == Some(365), "{days:?}");
     }
 }
+
+#[test]
+fn absent_owner_is_covered_by_a_former_maximum_report_age_only_while_the_manifest_allows_that() {
+    let mut cluster = Cluster::start(4);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.consortium.manifest.max_report_age_days = Some(30);
+    for is_allowed in [true, false, true] {
+        cluster.consortium.manifest.allows_former_report_age = is_allowed;
+        cluster.install_manifest();
+        cluster.run_for(2 * MINIMUM_LEASE);
+        assert_eq!(is_planned(&cluster), is_allowed);
+    }
+}

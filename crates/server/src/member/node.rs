@@ -121,7 +121,7 @@ impl Node {
             options,
         })?;
         store.set_levels_withheld(true);
-        store.require_report_age(manifest.max_report_age_days);
+        store.require_report_age(manifest.get_required_report_age());
         store.set_history_settings(HistorySettings {
             secret: *identity.fingerprint_key.as_bytes(),
             predates_witnesses: may_have_run_release_0_2_0(&config.manifest_dir, member)?,
@@ -216,7 +216,7 @@ impl Node {
             for aggregator in &manifest.aggregators {
                 get_exclusion_counter(&aggregator.name).increment(0);
             }
-            (follower.store).require_report_age(manifest.max_report_age_days);
+            (follower.store).require_report_age(manifest.get_required_report_age());
             follower.store.set_trust(Trust::from_manifest(manifest));
             follower.driver.network.apply_versions(&versions);
             follower

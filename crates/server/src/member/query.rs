@@ -113,12 +113,14 @@ impl Node {
                 identifiers,
                 counts,
                 may_include_expired,
+                may_use_former_report_age,
                 member_count,
                 min_responders,
             } => Ok(QueryOutcome::Verdict {
                 responders: counts.live,
                 members_counted: counts.counted,
                 may_include_expired,
+                may_use_former_report_age,
                 member_count,
                 min_responders,
                 identifiers: identifiers

@@ -6,8 +6,9 @@ use std::time::Duration;
 use nilhaven_store::{MaxReportAge, Role};
 
 use super::node::Node;
+use crate::clock::read_monotonic;
 
-/// The member counts in no verdict until it has applied a new maximum.
+/// Unless the manifest allows a former maximum, the member counts in no verdict until it has applied the new one.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Node {
@@ -20,12 +21,24 @@ impl Node {
         }
     }
 
+    /// Returns whether an earlier manifest version may still have batches, whose verdicts would not mention a sweep.
+    fn is_sweep_deferred(&self) -> bool {
+        let versions = self.manifests.get_versions();
+        let newest = &versions.get_newest().manifest;
+        let now = read_monotonic();
+        newest.allows_former_report_age
+            && (1..newest.version)
+                .filter_map(|number| versions.get_current(number, now))
+                .any(|version| !version.manifest.allows_former_report_age)
+    }
+
     /// Applies each new maximum while this node leads its store.
     pub async fn follow_max_report_age(self: Arc<Self>) {
         loop {
             let target = self.get_max_report_age();
             if self.store.is_report_age_pending(target)
                 && self.store.get_status().role == Role::Leader
+                && !self.is_sweep_deferred()
                 && let Err(error) = self.store.apply_report_age(target).await
             {
                 tracing::debug!(%error, "the sweep for max_report_age_days will be continued");

@@ -69,6 +69,28 @@ fn a_review_lists_exactly_the_requested_changes() {
 }
 
 #[test]
+fn a_new_maximum_report_age_allows_the_former_one_until_a_version_ends_that() {
+    let (_root, mut consortium) = create_consortium(3);
+    for (days, option, is_expected) in [
+        (Some(Some(30)), None, true),
+        (None, None, true),
+        (None, Some(false), false),
+        (Some(Some(30)), None, false),
+        (Some(Some(60)), Some(false), false),
+        (Some(None), None, true),
+    ] {
+        let changes = ManifestChanges {
+            max_report_age_days: days,
+            allows_former_report_age: option,
+            ..ManifestChanges::default()
+        };
+        let successor = consortium.sign_successor(&changes).unwrap();
+        let is_allowed = successor.manifest().allows_former_report_age;
+        assert_eq!(is_allowed, is_expected, "{days:?} {option:?}");
+    }
+}
+
+#[test]
 fn invalid_changes_leave_no_draft() {
     let (_root, consortium) = create_consortium(3);
     let exchange = consortium.get_exchange();

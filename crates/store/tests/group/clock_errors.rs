@@ -169,9 +169,19 @@ async fn levels_are_withheld_until_the_required_report_age_is_applied() {
     save_with_retries(store, vec![report]).await;
     for (manifest_version, days, expected_level) in [(1, 365, 0), (2, 730, 1)] {
         let days = Some(days);
-        store.require_report_age(days);
+        store.require_report_age(Some(days));
         assert_eq!(look_up_level(store, 1), None);
         wait_until("the store awaits the age", || store.awaits_report_age()).await;
+        assert!(store.read_changes(0).await.is_err());
+
+        // If the manifest allows a former maximum, the store answers and publishes by that.
+        store.require_report_age(None);
+        assert_eq!(wait_for_lookup(store, 1).await, 1 - expected_level);
+        assert_ne!(
+            store.read_changes(0).await.unwrap().max_report_age_days,
+            days
+        );
+        store.require_report_age(Some(days));
 
         let target = MaxReportAge {
             manifest_version,

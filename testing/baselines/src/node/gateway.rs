@@ -228,6 +228,7 @@ impl Gateway {
             .collect();
         QueryOutcome::Verdict {
             may_include_expired: false,
+            may_use_former_report_age: false,
             responders,
             members_counted: responders,
             member_count: self.member_count,

@@ -403,6 +403,7 @@ impl Checker {
                 Some((counts, tallies)) => Outcome::Verdict {
                     identifiers: tallies.iter().map(classify).collect(),
                     counts: *counts,
+                    may_use_former_report_age: false,
                     may_include_expired: counts.counted > counts.live
                         && (value.basis.scoring.as_ref())
                             .is_some_and(|scoring| scoring.format == SumFormat::WithFlags),

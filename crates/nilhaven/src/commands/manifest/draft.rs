@@ -57,6 +57,10 @@ pub struct DraftOptions {
     /// For how many days after its confirmation a report counts, or `none` [default for version 1: none]
     #[arg(long, value_name = "DAYS", value_parser = parse_max_age)]
     max_report_age_days: Option<MaxAgeDays>,
+    /// Whether members count before they have applied the maximum report age, which every verdict then says.
+    /// Set it to false once all have [default: true if the maximum changes, and otherwise unchanged]
+    #[arg(long, value_name = "BOOL")]
+    allow_former_report_age: Option<bool>,
     /// Recommend the built-in [scorer] of this TOML file to all members, or `none`
     #[arg(long, value_name = "FILE")]
     recommend_scorer: Option<PathBuf>,
@@ -132,6 +136,7 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
         known_fraud_score_sum: options.known_fraud_score_sum,
         known_fraud_flagged_by: options.known_fraud_flagged_by,
         max_report_age_days: options.max_report_age_days,
+        allows_former_report_age: options.allow_former_report_age,
         recommended_scorer: (options.recommend_scorer.as_deref())
             .map(read_recommended_scorer)
             .transpose()?,

@@ -22,11 +22,24 @@ fn old_reports_stop_counting_live_and_covered_and_count_again_without_the_maximu
     }
     cluster.wait_for_flags("m00-0", "mule", 6, 3);
 
-    // m02 is down during the change, so its cover, which has the report of 40 days, stops counting.
+    // m02 is down during the change, so its cover keeps the report of 40 days, and verdicts say that it may.
     cluster.wait_for_coverage("m02-0");
     cluster.kill_member("m02");
     nodes.retain(|name| !name.starts_with("m02"));
     operators.change_manifest(&cluster, "--max-report-age-days 30", &[], &nodes);
+    let (query, verdict) = wait_until("a verdict with the sweep of m01", || {
+        let query = build_query(&["mule"]);
+        let answer = cluster.query_once("m00-0", &query).json;
+        let is_swept = answer["complete"] == true && answer["identifiers"][0]["flagged_by"] == 2;
+        if is_swept {
+            Ok((query, answer))
+        } else {
+            Err(answer)
+        }
+    });
+    assert_eq!(verdict["may_use_former_report_age"], true);
+
+    operators.change_manifest(&cluster, "--allow-former-report-age false", &[], &nodes);
     // Without m02 and its cohort, m00 has fewer than k members.
     wait_until("a refusal for lack of m02", || {
         let answer = cluster.query_once("m00-0", &build_query(&["mule"])).json;
@@ -36,6 +49,13 @@ fn old_reports_stop_counting_live_and_covered_and_count_again_without_the_maximu
     });
     cluster.restart_member("m02");
     cluster.wait_for_flags("m00-0", "mule", 6, 1);
+    wait_until("a verdict of the current maximum alone", || {
+        let answer = cluster.query_once("m00-0", &build_query(&["mule"])).json;
+        (answer["complete"] == true && answer.get("may_use_former_report_age").is_none())
+            .then_some(())
+            .ok_or(answer)
+    });
+    assert_eq!(cluster.query_until_final("m00-1", &query).json, verdict);
     save_dated_report(&cluster, "m01-0", "case-2", 31);
     wait_until("the end of the sweep", || {
         let status = cluster.send("m01-1", "GET", "/v1/status", "").json;

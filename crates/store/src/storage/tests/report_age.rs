@@ -53,6 +53,9 @@ async fn writes_and_a_restart_during_a_sweep_leave_every_report_with_the_new_max
         apply_commands(&mut storage, TODAY, commands).await,
         3_000 - 512
     );
+    // Tables from the middle of a sweep must equal no manifest's maximum.
+    let changes = storage.machine.get_current().state.read_changes(0, 0);
+    assert_eq!(changes.unwrap().max_report_age_days, Some(0));
     drop(storage);
     tokio::task::yield_now().await;
     let mut storage = open_storage(directory.path(), &options).await.unwrap();

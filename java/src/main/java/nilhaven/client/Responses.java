@@ -23,7 +23,8 @@ final class Responses {
                     body.getInt("members_counted"),
                     body.getInt("member_count"),
                     body.get("complete", Boolean.class),
-                    body.getFlag("may_include_expired"));
+                    body.getFlag("may_include_expired"),
+                    body.getFlag("may_use_former_report_age"));
             case "not_enough_members" -> new Refusal(
                     queryId,
                     body.get("final", Boolean.class),

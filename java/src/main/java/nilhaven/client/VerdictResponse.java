@@ -12,6 +12,7 @@ import java.util.UUID;
  * @param membersCounted how many of the {@code memberCount} members have their reports in the sums
  * @param isComplete whether all do; otherwise {@link Verdict#CLEAR} may miss a report
  * @param mayIncludeExpired whether a member is covered, so that its report may count after its expiry
+ * @param mayUseFormerReportAge whether a report may count, or be missing, by an earlier maximum report age
  */
 public record VerdictResponse(
         UUID queryId,
@@ -22,7 +23,8 @@ public record VerdictResponse(
         int membersCounted,
         int memberCount,
         boolean isComplete,
-        boolean mayIncludeExpired) implements QueryResponse {
+        boolean mayIncludeExpired,
+        boolean mayUseFormerReportAge) implements QueryResponse {
     public VerdictResponse {
         identifiers = List.copyOf(identifiers);
     }

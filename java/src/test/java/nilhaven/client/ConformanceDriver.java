@@ -170,7 +170,8 @@ public final class ConformanceDriver {
                 .with("members_counted", verdict.membersCounted())
                 .with("member_count", verdict.memberCount())
                 .with("complete", verdict.isComplete())
-                .withOptional("may_include_expired", verdict.mayIncludeExpired() ? true : null);
+                .withOptional("may_include_expired", verdict.mayIncludeExpired() ? true : null)
+                .withOptional("may_use_former_report_age", verdict.mayUseFormerReportAge() ? true : null);
     }
 
     private static JsonObject describeEntry(IdentifierEntry entry) {
