@@ -159,12 +159,8 @@ impl Transaction<'_> {
                 Some(encode(&saved.compute_checksum(is_original))),
             );
         }
-        let expiry_key = self
-            .progress
-            .age_limit
-            .create_entry(&saved.content)
-            .map(|entry| entry.to_key());
-        let saved_keys = list_search_keys(&self.state.search_key, saved).chain(expiry_key);
+        self.delete_expiry_entry(&saved.content);
+        let saved_keys = list_search_keys(&self.state.search_key, saved);
         self.pending_rows.extend(saved_keys.map(|key| (key, None)));
         self.pending_rows.extend(
             list_search_keys(&self.state.search_key, amended).map(|key| (key, Some(Vec::new()))),

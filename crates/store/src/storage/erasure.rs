@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Storage;
 use super::engine::convert_error;
-use super::report_age::AgeLimit;
 use super::schema::{
     ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record, create_checksum_key,
     create_former_tokens_key, create_report_key,
@@ -31,22 +30,15 @@ pub(crate) struct Erasure {
     pub pending_since_ms: Option<i64>,
 }
 
-/// Returns the keys of the rows that exist only for `report`, besides its record.
+/// Returns the keys of the rows that exist only for `report`, besides its record and its expiry entry.
 fn list_derived_keys<'a>(
     key: &'a SearchKey,
-    age_limit: &AgeLimit,
     report: &'a StoredReport,
 ) -> impl Iterator<Item = Vec<u8>> {
-    list_search_keys(key, report)
-        .chain(
-            age_limit
-                .create_entry(&report.content)
-                .map(|entry| entry.to_key()),
-        )
-        .chain(
-            [create_former_tokens_key, create_checksum_key]
-                .map(|create_key| create_key(&report.content.report_id)),
-        )
+    list_search_keys(key, report).chain(
+        [create_former_tokens_key, create_checksum_key]
+            .map(|create_key| create_key(&report.content.report_id)),
+    )
 }
 
 impl Transaction<'_> {
@@ -54,12 +46,15 @@ impl Transaction<'_> {
     pub(super) fn retract_report(&mut self, report_id: &str) -> io::Result<RetractOutcome> {
         let outcome = match self.read_record(report_id)? {
             Some(record) if record.report.is_some() => {
-                for key in record.report.iter().flat_map(|report| {
-                    list_derived_keys(&self.state.search_key, &self.progress.age_limit, report)
-                }) {
+                for key in record
+                    .report
+                    .iter()
+                    .flat_map(|report| list_derived_keys(&self.state.search_key, report))
+                {
                     self.pending_rows.insert(key, None);
                 }
                 if let Some(report) = &record.report {
+                    self.delete_expiry_entry(&report.content);
                     self.update_links(report, false)?;
                 }
                 self.write_record(report_id, record, ReportState::Retracted)?;

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
+use nilhaven_api::ValidReport;
+use serde::{Deserialize, Serialize};
 
-use super::engine::convert_error;
 use super::report_age::AgeLimit;
-use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress};
+use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress, Record};
 use super::state::{RECORDS, State};
 use super::timeline::DAY_MS;
 use super::transaction::Transaction;
@@ -22,6 +23,8 @@ use crate::report::{ReportState, StoredReport};
 
 /// Bounds the work of one log entry.
 pub(super) const MAX_REPORTS_PER_UPDATE: usize = 1024;
+/// A scan that could pass more deleted entries than this ends at the next midnight.
+const MAX_SCANNED_TOMBSTONES: u64 = 16 * MAX_REPORTS_PER_UPDATE as u64;
 /// The cursor moves back only if the clock is behind it by more than this, so that a small skew
 /// between two leaders revives nothing.
 pub(super) const CLOCK_TOLERANCE_MS: i64 = 60_000;
@@ -31,6 +34,31 @@ const MAX_BACKLOG_AGE_MS: u64 = 3_000;
 /// While the cursor is in a midnight's reports, levels are published: the standby tables count the reports that expire
 /// later until the cursor arrives. That must not include a write that was due already, so this row has its time.
 const DUE_WRITE_KEY: &[u8] = b"E";
+
+/// The deleted entries that a forward scan may meet. The engine passes their tombstones one by one until it
+/// has merged them away, at a time that differs between replicas.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DeletedExpiries {
+    count: u64,
+    latest_ms: i64,
+}
+
+impl DeletedExpiries {
+    /// Returns the time at which a scan for the entries through `due_ms` must end.
+    fn select_scan_end_ms(&self, due_ms: i64) -> Option<i64> {
+        let midnight_ms = (due_ms.div_euclid(DAY_MS) + 1).checked_mul(DAY_MS)?;
+        (self.count > MAX_SCANNED_TOMBSTONES && self.latest_ms >= midnight_ms)
+            .then_some(midnight_ms)
+    }
+}
+
+/// The entries that one update passes.
+pub(super) struct ExpiryStep {
+    /// In the order of the scan.
+    pub passed: Vec<(ExpiryEntry, Record<'static>)>,
+    /// The entry that follows them, or else the position at which the scan has ended early.
+    pub next: Option<ExpiryEntry>,
+}
 
 /// Divides `operations` into commands, each of which saves no more reports that are due at
 /// `unix_time_ms` than it can expire. Such a report then never counts.
@@ -139,6 +167,19 @@ impl Transaction<'_> {
         ReportState::Live
     }
 
+    /// Removes `report` from the expiry order.
+    pub(super) fn delete_expiry_entry(&mut self, report: &ValidReport) {
+        let Some(entry) = self.progress.age_limit.create_entry(report) else {
+            return;
+        };
+        self.pending_rows.insert(entry.to_key(), None);
+        if Some(&entry) > self.progress.expiry_cursor.as_ref() {
+            let deleted = &mut self.progress.deleted_expiries;
+            deleted.count += 1;
+            deleted.latest_ms = deleted.latest_ms.max(entry.expires_at_ms);
+        }
+    }
+
     /// Moves both cursors towards `unix_time_ms`, by a bounded number of reports.
     pub(super) fn update_expiry(&mut self, unix_time_ms: i64) -> io::Result<()> {
         let midnight_ms = i64::from(self.progress.unix_day) * DAY_MS;
@@ -158,89 +199,82 @@ impl Transaction<'_> {
     }
 
     fn move_expiry_cursor(&mut self, unix_time_ms: i64) -> io::Result<()> {
-        let cursor = self.progress.expiry_cursor.as_ref();
+        let cursor =
+            (self.progress.expiry_cursor.clone()).unwrap_or(ExpiryEntry::create_position(i64::MIN));
         if self.progress.is_cursor_ahead_of(unix_time_ms) {
-            let entries = self.list_expiry_entries(cursor, Direction::Backward)?;
-            // A retraction may have deleted the entry at the cursor.
-            self.progress.expiry_cursor = entries.first().cloned();
-            for (position, entry) in entries.iter().enumerate().take(MAX_REPORTS_PER_UPDATE) {
-                if entry.expires_at_ms <= unix_time_ms {
-                    break;
-                }
-                self.change_state(&entry.report_id, ReportState::Live)?;
+            let step = self.read_expiry_step(cursor, Direction::Backward, unix_time_ms)?;
+            for (entry, record) in step.passed {
+                self.write_record(&entry.report_id, record, ReportState::Live)?;
                 self.progress.next_expiry_ms = Some(entry.expires_at_ms);
-                self.progress.expiry_cursor = entries.get(position + 1).cloned();
             }
-        } else if self.progress.is_expiry_due(unix_time_ms) {
-            let entries = self.list_expiry_entries(cursor, Direction::Forward)?;
-            // A retraction may have deleted the entry that was due.
-            self.progress.next_expiry_ms = entries.first().map(|next| next.expires_at_ms);
-            for (position, entry) in entries.iter().enumerate().take(MAX_REPORTS_PER_UPDATE) {
-                if entry.expires_at_ms > unix_time_ms {
-                    break;
-                }
-                self.change_state(&entry.report_id, ReportState::Expired)?;
-                self.progress.next_expiry_ms =
-                    entries.get(position + 1).map(|next| next.expires_at_ms);
-                self.progress.expiry_cursor = Some(entry.clone());
+            self.progress.expiry_cursor = step.next;
+        } else if let Some(due_ms) =
+            (self.progress.next_expiry_ms).filter(|&due_ms| due_ms <= unix_time_ms)
+        {
+            let start = cursor.max(ExpiryEntry::create_position(due_ms));
+            let step = self.read_expiry_step(start, Direction::Forward, unix_time_ms)?;
+            for (entry, record) in step.passed {
+                self.write_record(&entry.report_id, record, ReportState::Expired)?;
+                self.progress.expiry_cursor = Some(entry);
+            }
+            self.progress.next_expiry_ms = step.next.map(|next| next.expires_at_ms);
+            if self.progress.deleted_expiries.latest_ms <= unix_time_ms {
+                self.progress.deleted_expiries = DeletedExpiries::default();
             }
         }
         Ok(())
     }
 
-    fn change_state(&mut self, report_id: &str, new_state: ReportState) -> io::Result<()> {
-        let record = self
-            .read_record(report_id)?
-            .ok_or_else(|| create_corruption_error("an expiry entry has no report"))?;
-        self.write_record(report_id, record, new_state)
-    }
-
-    /// Lists the stored and pending entries nearest to `cursor`, one more than an update handles.
-    pub(super) fn list_expiry_entries(
+    /// Reads a bounded number of the entries after `start` that expire at or before `boundary_ms`, or
+    /// backward, of those from `start` that expire after it.
+    pub(super) fn read_expiry_step(
         &self,
-        cursor: Option<&ExpiryEntry>,
+        start: ExpiryEntry,
         direction: Direction,
-    ) -> io::Result<Vec<ExpiryEntry>> {
-        const LIMIT: usize = MAX_REPORTS_PER_UPDATE + 1;
-        let cursor_key = cursor.map_or(vec![EXPIRY_PREFIX], ExpiryEntry::to_key);
+        boundary_ms: i64,
+    ) -> io::Result<ExpiryStep> {
+        let is_forward = direction == Direction::Forward;
+        let end = (self.progress.deleted_expiries)
+            .select_scan_end_ms(boundary_ms.max(start.expires_at_ms))
+            .filter(|_| is_forward)
+            .map(ExpiryEntry::create_position);
         let range = match direction {
             Direction::Forward => (
-                Bound::Excluded(cursor_key),
-                Bound::Excluded(vec![EXPIRY_PREFIX + 1]),
+                Bound::Excluded(start.to_key()),
+                Bound::Excluded(
+                    end.as_ref()
+                        .map_or(vec![EXPIRY_PREFIX + 1], ExpiryEntry::to_key),
+                ),
             ),
             Direction::Backward => (
                 Bound::Included(vec![EXPIRY_PREFIX]),
-                Bound::Included(cursor_key),
+                Bound::Included(start.to_key()),
             ),
         };
         let version = self.state.database.get_version()?;
-        let stored = version.keyspaces[RECORDS]
-            .range(range.clone())
-            .map(|row| row.key().map_err(convert_error))
-            .filter_ok(|key| self.pending_rows.get(key).is_none())
-            .map(|key| ExpiryEntry::from_key(&key?));
-        let pending = self
-            .pending_rows
-            .range(range)
-            .filter(|(_, value)| value.is_some())
-            .map(|(key, _)| ExpiryEntry::from_key(key));
-        let mut entries: Vec<_> = match direction {
-            Direction::Forward => stored
-                .take(LIMIT)
-                .chain(pending.take(LIMIT))
-                .try_collect()?,
-            Direction::Backward => stored
-                .rev()
-                .take(LIMIT)
-                .chain(pending.rev().take(LIMIT))
-                .try_collect()?,
-        };
-        entries.sort_unstable();
-        if direction == Direction::Backward {
-            entries.reverse();
+        let mut passed = Vec::new();
+        for row in (self.pending_rows).merge_range(&version.keyspaces[RECORDS], range, direction) {
+            let entry = ExpiryEntry::from_key(&row?.0)?;
+            if (entry.expires_at_ms <= boundary_ms) != is_forward
+                || passed.len() == MAX_REPORTS_PER_UPDATE
+            {
+                return Ok(ExpiryStep {
+                    passed,
+                    next: Some(entry),
+                });
+            }
+            let record = self.read_record(&entry.report_id)?;
+            let Some(
+                record @ Record {
+                    report: Some(_), ..
+                },
+            ) = record
+            else {
+                return Err(create_corruption_error("an expiry entry has no report"));
+            };
+            passed.push((entry, record));
         }
-        entries.truncate(LIMIT);
-        Ok(entries)
+        Ok(ExpiryStep { passed, next: end })
     }
 }
 

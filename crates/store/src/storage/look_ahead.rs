@@ -6,13 +6,15 @@ use std::io;
 
 use foldhash::HashMap;
 use nilhaven_crypto::{Token, TokenHash};
+use nilhaven_index::Features;
 use nilhaven_standby::DAY_COUNT;
 use serde::{Deserialize, Serialize};
 
 use super::engine::convert_error;
-use super::expiry::{Direction, MAX_REPORTS_PER_UPDATE};
+use super::expiry::Direction;
 use super::schema::{ExpiryEntry, Progress, SCHEDULE_PREFIX};
 use super::state::{RECORDS, State};
+use super::tally::Tally;
 use super::timeline::{DAY_MS, ScheduledReports, Timeline};
 use super::transaction::Transaction;
 use crate::codec::{create_corruption_error, decode, encode};
@@ -23,6 +25,8 @@ use crate::report::StoredReport;
 const LOOK_AHEAD_MS: i64 = (DAY_COUNT as i64 - 1) * DAY_MS + DAY_MS / 2;
 /// Only a corrected clock leaves the cursor further ahead. It then moves back, to free the memory.
 const MAX_LOOK_AHEAD_MS: i64 = LOOK_AHEAD_MS + DAY_MS;
+/// The most combinations of an expiry time and features in a token's row. The storage tests have few reports.
+const MAX_INLINE_GROUPS: usize = if cfg!(test) { 3 } else { 256 };
 
 /// The position of the cursor. It is never before the expiry cursor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +42,9 @@ pub(crate) struct LookAhead {
 struct Schedule {
     timeline: Timeline,
     reports: ScheduledReports,
+    /// The tally of the scheduled reports, once they have moved from `reports` to [rows](super::schedule_rows).
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    row_tally: Option<Box<Tally>>,
 }
 
 /// The schedules that a transaction has changed.
@@ -51,7 +58,8 @@ pub(super) struct PendingSchedules {
 impl PendingSchedules {
     pub(super) fn list_rows(&self) -> impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)> {
         self.schedules.iter().map(|(&hash, schedule)| {
-            let value = (!schedule.reports.is_empty()).then(|| encode(schedule));
+            let value = (!schedule.reports.is_empty() || schedule.row_tally.is_some())
+                .then(|| encode(schedule));
             (create_schedule_key(hash), value)
         })
     }
@@ -67,14 +75,6 @@ impl PendingSchedules {
 
 fn create_schedule_key(hash: TokenHash) -> Vec<u8> {
     encode(&(SCHEDULE_PREFIX, hash))
-}
-
-/// Returns the position between the reports that expire before `unix_time_ms` and the others.
-fn create_position(unix_time_ms: i64) -> ExpiryEntry {
-    ExpiryEntry {
-        expires_at_ms: unix_time_ms,
-        report_id: String::new(),
-    }
 }
 
 impl Progress {
@@ -113,7 +113,7 @@ impl Progress {
     /// at different log positions.
     pub(super) fn start_look_ahead(&mut self) {
         self.look_ahead.get_or_insert(LookAhead {
-            position: create_position(i64::MIN),
+            position: ExpiryEntry::create_position(i64::MIN),
             next_expiry_ms: self.next_expiry_ms,
         });
         self.follow_expiry_cursor();
@@ -190,10 +190,7 @@ impl Transaction<'_> {
     ) -> io::Result<()> {
         let features = report.to_features();
         for token in self.list_counted_tokens(report)? {
-            let reports = self.edit_schedule(token)?;
-            if is_scheduled {
-                reports.add_report(expires_at_ms, features);
-            } else if reports.remove_report(expires_at_ms, features).is_none() {
+            if !self.change_schedule(token, (expires_at_ms, features), is_scheduled)? {
                 return Err(create_corruption_error(
                     "a scheduled report is missing from its token's row",
                 ));
@@ -202,8 +199,47 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Marks the timeline of `token` as outdated, and returns its scheduled reports.
-    fn edit_schedule(&mut self, token: Token) -> io::Result<&mut ScheduledReports> {
+    /// Returns false if the report to remove is not scheduled.
+    fn change_schedule(
+        &mut self,
+        token: Token,
+        (time_ms, features): (i64, Features),
+        is_added: bool,
+    ) -> io::Result<bool> {
+        let schedule = self.edit_schedule(token)?;
+        if schedule.reports.count_groups() >= MAX_INLINE_GROUPS {
+            let reports = std::mem::take(&mut schedule.reports);
+            let tally = schedule.row_tally.get_or_insert_default();
+            for (_, features, count) in reports.list_groups() {
+                tally.add_reports(&features, count);
+            }
+            for (time_ms, features, count) in reports.list_groups() {
+                self.change_report_rows(token.to_hash(), (time_ms, features), count.into())?;
+            }
+            return self.change_schedule(token, (time_ms, features), is_added);
+        }
+        let Some(tally) = &mut schedule.row_tally else {
+            if is_added {
+                schedule.reports.add_report(time_ms, features);
+            }
+            return Ok(is_added || schedule.reports.remove_report(time_ms, features).is_some());
+        };
+        if is_added {
+            tally.add_report(&features);
+        } else if tally.remove_report(&features).is_none() {
+            return Ok(false);
+        } else if tally.to_features().is_none() {
+            schedule.row_tally = None;
+        }
+        self.change_report_rows(
+            token.to_hash(),
+            (time_ms, features),
+            if is_added { 1 } else { -1 },
+        )
+    }
+
+    /// Marks the timeline of `token` as outdated, and returns its schedule.
+    fn edit_schedule(&mut self, token: Token) -> io::Result<&mut Schedule> {
         let (hash, pending) = (token.to_hash(), &mut self.pending_schedules);
         pending.outdated_tokens.push(token);
         let schedule = match pending.schedules.entry(hash) {
@@ -214,11 +250,11 @@ impl Transaction<'_> {
             }
             entry => entry.or_default(),
         };
-        Ok(&mut schedule.reports)
+        Ok(schedule)
     }
 
-    /// Recomputes the outdated timelines. That takes time in proportion to a token's scheduled reports,
-    /// so it is done once for many of them.
+    /// Recomputes the outdated timelines. That may read hundreds of a token's scheduled reports,
+    /// so it is done once for many changes.
     pub(super) fn refresh_timelines(&mut self) -> io::Result<()> {
         let mut tokens = std::mem::take(&mut self.pending_schedules.outdated_tokens);
         tokens.sort_unstable();
@@ -226,16 +262,18 @@ impl Transaction<'_> {
         for token in tokens {
             let pending = self.load_tally(token)?;
             let (entry, tally) = (pending.to_index_entry(), pending.tally.clone());
-            let schedule = self
-                .pending_schedules
-                .schedules
-                .entry(token.to_hash())
-                .or_default();
-            let timeline = (schedule.reports.compute_timeline(tally)).ok_or_else(|| {
+            let hash = token.to_hash();
+            let schedule = &self.pending_schedules.schedules[&hash];
+            let timeline = match &schedule.row_tally {
+                Some(scheduled) => self.compute_timeline_from_rows(hash, tally, scheduled)?,
+                None => schedule.reports.compute_timeline(tally),
+            };
+            let timeline = timeline.ok_or_else(|| {
                 create_corruption_error("a scheduled report is missing from the index")
             })?;
+            let schedule = self.pending_schedules.schedules.entry(hash).or_default();
             let previous = std::mem::replace(&mut schedule.timeline, timeline.clone());
-            self.track_levels(token.to_hash(), [entry; 2], [&previous, &timeline]);
+            self.track_levels(hash, [entry; 2], [&previous, &timeline]);
         }
         Ok(())
     }
@@ -247,28 +285,33 @@ impl Transaction<'_> {
         let Some(mut cursor) = self.progress.look_ahead.clone() else {
             return Ok(());
         };
-        let target = create_position(unix_time_ms.saturating_add(LOOK_AHEAD_MS));
+        let target = ExpiryEntry::create_position(unix_time_ms.saturating_add(LOOK_AHEAD_MS));
         if let Some(direction) = direction {
             let is_forward = direction == Direction::Forward;
-            let entries = self.list_expiry_entries(Some(&cursor.position), direction)?;
-            let count = (entries.iter().take(MAX_REPORTS_PER_UPDATE))
-                .take_while(|entry| (**entry < target) == is_forward)
-                .count();
-            let (passed, next) = (&entries[..count], entries.get(count));
-            for entry in passed {
-                let report = (self
-                    .read_record(&entry.report_id)?
-                    .and_then(|record| record.report))
-                .ok_or_else(|| create_corruption_error("an expiry entry has no report"))?;
-                self.set_scheduled(&report, entry.expires_at_ms, is_forward)?;
+            let start = match cursor.next_expiry_ms.filter(|_| is_forward) {
+                Some(time_ms) => {
+                    (cursor.position.clone()).max(ExpiryEntry::create_position(time_ms))
+                }
+                None => cursor.position.clone(),
+            };
+            let step = self.read_expiry_step(start, direction, target.expires_at_ms - 1)?;
+            for (entry, record) in &step.passed {
+                if let Some(report) = &record.report {
+                    self.set_scheduled(report, entry.expires_at_ms, is_forward)?;
+                }
             }
-            let get_time = |entry: &ExpiryEntry| entry.expires_at_ms;
+            let last_passed = step.passed.last().map(|(entry, _)| entry);
             if is_forward {
-                cursor.position = passed.last().cloned().unwrap_or(cursor.position);
-                cursor.next_expiry_ms = next.map(get_time);
+                cursor.position = last_passed.cloned().unwrap_or(cursor.position);
+                cursor.next_expiry_ms = step.next.map(|next| next.expires_at_ms);
             } else {
-                cursor.position = next.map_or(&target, |next| next.max(&target)).clone();
-                cursor.next_expiry_ms = passed.last().map(get_time).or(cursor.next_expiry_ms);
+                cursor.position = step
+                    .next
+                    .as_ref()
+                    .map_or(&target, |next| next.max(&target))
+                    .clone();
+                cursor.next_expiry_ms =
+                    (last_passed.map(|entry| entry.expires_at_ms)).or(cursor.next_expiry_ms);
             }
         }
         if cursor

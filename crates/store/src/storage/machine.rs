@@ -18,7 +18,7 @@ use super::snapshot::{Snapshot, SnapshotData, SnapshotSource};
 use super::state::State;
 use super::transaction::Transaction;
 use crate::config::StoreOptions;
-use crate::raft_types::{Entry, LogId, SnapshotMeta, StoredMembership, Types};
+use crate::raft_types::{Entry, LogId, Outcome, SnapshotMeta, StoredMembership, Types};
 
 /// A transaction ends after the entry that reaches this many operations.
 const MAX_TRANSACTION_OPERATIONS: usize = 4096;
@@ -156,7 +156,25 @@ impl StateMachine {
     }
 
     async fn apply_batch(&self, batch: Vec<EntryResponder<Types>>) -> io::Result<()> {
-        let (entries, responders): (Vec<Entry>, Vec<_>) = batch.into_iter().unzip();
+        let (mut entries, responders): (Vec<Entry>, Vec<_>) = batch.into_iter().unzip();
+        let mut responders = responders.into_iter();
+        while !entries.is_empty() {
+            let outcomes;
+            (outcomes, entries) = self.run_transaction(entries).await?;
+            for (outcomes, responder) in outcomes.into_iter().zip(&mut responders) {
+                if let Some(responder) = responder {
+                    responder.send(outcomes);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the outcomes of the entries that fit in one transaction, and the other entries.
+    async fn run_transaction(
+        &self,
+        mut entries: Vec<Entry>,
+    ) -> io::Result<(Vec<Vec<Outcome>>, Vec<Entry>)> {
         let apply = move |shared: &Shared, current: AppliedState| {
             let mut transaction = Transaction::new(&current.state, current.progress)?;
             let outcomes = transaction.apply_entries(&entries).map_err(|cause| {
@@ -171,15 +189,11 @@ impl StateMachine {
             shared
                 .current
                 .send_modify(|current| current.progress = progress);
-            Ok(outcomes)
+            entries.drain(..outcomes.len());
+            Ok((outcomes, entries))
         };
         let _timer = self.disk.writes.start_write();
-        for (responder, outcomes) in responders.into_iter().zip(self.run_exclusive(apply).await?) {
-            if let Some(responder) = responder {
-                responder.send(outcomes);
-            }
-        }
-        Ok(())
+        self.run_exclusive(apply).await
     }
 }
 

@@ -39,6 +39,8 @@ mod release_files;
 pub(crate) mod report_age;
 pub(crate) mod retokenization;
 mod rewritable;
+mod rewrite_changes;
+mod schedule_rows;
 pub(crate) mod schema;
 pub(crate) mod scoring_items;
 pub(crate) mod scoring_queue;

@@ -1,7 +1,15 @@
 //! The rows that a transaction has written but not committed.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Bound;
+
+use fjall::Slice;
+use itertools::{Either, Itertools};
+
+use super::encryption::EncryptedKeyspace;
+use super::engine::convert_error;
+use super::expiry::Direction;
 
 /// `None` deletes a row.
 type RowValue = Option<Vec<u8>>;
@@ -53,6 +61,29 @@ impl PendingRows {
             .0
             .range((start.map(RowKey::from), end.map(RowKey::from)));
         rows.map(|(key, value)| (&key.bytes[..], value))
+    }
+
+    /// Returns the rows of `range` as they will be in `keyspace` after the commit. It reads them on demand.
+    pub(super) fn merge_range(
+        &self,
+        keyspace: &EncryptedKeyspace,
+        range: (Bound<Vec<u8>>, Bound<Vec<u8>>),
+        direction: Direction,
+    ) -> impl Iterator<Item = io::Result<(Slice, Slice)>> {
+        let stored = (keyspace.range(range.clone()))
+            .map(|row| row.into_inner().map_err(convert_error))
+            .filter_ok(|(key, _)| self.get(key).is_none());
+        let pending = (self.range(range))
+            .filter_map(|(key, value)| Some(Ok((key.into(), value.as_deref()?.into()))));
+        let is_forward = direction == Direction::Forward;
+        let (stored, pending) = match is_forward {
+            true => (Either::Left(stored), Either::Left(pending)),
+            false => (Either::Right(stored.rev()), Either::Right(pending.rev())),
+        };
+        stored.merge_by(pending, move |stored, pending| match (stored, pending) {
+            (Ok(stored), Ok(pending)) => (stored.0 < pending.0) == is_forward,
+            _ => true,
+        })
     }
 
     pub(super) fn into_rows(self) -> impl Iterator<Item = (Vec<u8>, RowValue)> {

@@ -155,7 +155,7 @@ impl Transaction<'_> {
         if entry == former_entry {
             return Ok(());
         }
-        (self.pending_rows).extend(former_entry.map(|entry| (entry.to_key(), None)));
+        self.delete_expiry_entry(&report.content);
         match (record.state, self.insert_expiry_entry(entry)) {
             (ReportState::Live, ReportState::Live) => {
                 self.update_schedules(report, false)?;

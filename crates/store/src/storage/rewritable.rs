@@ -29,13 +29,10 @@ use super::engine::{
     convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
     sync_database,
 };
+use super::rewrite_changes::{RewriteChanges, copy_spooled_rows};
 use crate::codec::decode;
 
 const COMPLETE_FILE: &str = "COMPLETE";
-/// Writers are blocked while the last changed rows are copied. Passes that do not block them go on
-/// until this few rows are left, or for `MAX_CATCH_UP_PASSES`.
-const CATCH_UP_BATCH_ROWS: usize = 4096;
-const MAX_CATCH_UP_PASSES: usize = 16;
 /// A rewrite stops before the disk is this full, so that it never causes a log write to fail.
 const MIN_FREE_BYTES: u64 = 256 << 20;
 /// Free space and cancellation are checked once per this many rows.
@@ -87,7 +84,7 @@ impl DatabaseVersion {
         })
     }
 
-    fn write_rows(&self, rows: Vec<RowWrite>) -> io::Result<()> {
+    pub(super) fn write_rows(&self, rows: Vec<RowWrite>) -> io::Result<()> {
         let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
         let mut sequences = self.sequences.lock();
         for (index, keyspace) in self.keyspaces.iter().enumerate() {
@@ -108,25 +105,12 @@ impl DatabaseVersion {
     pub(super) fn read_row(&self, keyspace: usize, key: &[u8]) -> io::Result<Option<Slice>> {
         self.keyspaces[keyspace].get(key).map_err(convert_error)
     }
-
-    fn copy_rows(&self, source: &Self, mut keys: Vec<(usize, Slice)>) -> io::Result<()> {
-        keys.sort_unstable();
-        keys.dedup();
-        for chunk in keys.chunks(CATCH_UP_BATCH_ROWS) {
-            let rows = chunk.iter().map(|(keyspace, key)| {
-                io::Result::Ok((*keyspace, key.clone(), source.read_row(*keyspace, key)?))
-            });
-            self.write_rows(rows.try_collect()?)?;
-        }
-        sync_database(&self.database)
-    }
 }
 
 /// Every method but [`Self::rewrite_files`] and the getters blocks.
 pub(super) struct RewritableDatabase {
     current: ArcSwap<DatabaseVersion>,
-    /// During a rewrite, the rows written since they were copied. It is locked during each write.
-    changed_keys: Mutex<Option<Vec<(usize, Slice)>>>,
+    changes: Mutex<RewriteChanges>,
     /// Held while a version other than the current one is being created or deleted.
     rewrite_lock: Mutex<()>,
     /// The version before the current one, whose files must outlast its readers.
@@ -156,7 +140,7 @@ impl RewritableDatabase {
             current: ArcSwap::from_pointee(DatabaseVersion::new(
                 database, keyspaces, &cipher, number,
             )?),
-            changed_keys: Mutex::default(),
+            changes: Mutex::default(),
             rewrite_lock: Mutex::default(),
             previous: Mutex::default(),
             base_path,
@@ -187,14 +171,8 @@ impl RewritableDatabase {
 
     /// Writes `rows` atomically. They are durable after the next [`Self::sync`].
     pub(super) fn write_rows(&self, rows: Vec<RowWrite>) -> io::Result<()> {
-        let mut changed_keys = self.changed_keys.lock();
-        if let Some(keys) = &mut *changed_keys {
-            keys.extend(
-                rows.iter()
-                    .map(|(keyspace, key, _)| (*keyspace, key.clone())),
-            );
-        }
-        self.get_version().write_rows(rows)
+        let mut changes = self.changes.lock();
+        changes.write_rows(&self.get_version(), rows)
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -252,12 +230,15 @@ impl RewritableDatabase {
         }
         self.delete_other_versions()?;
         let source = self.get_version();
-        *self.changed_keys.lock() = Some(Vec::new());
+        let spool = RewriteChanges::create_spool(get_parent(&self.base_path))?;
+        *self.changes.lock() = spool;
         let result = self
             .copy_version(&source, is_cancelled)
-            .and_then(|copy| self.publish_copy(&source, copy));
+            .and_then(|copy| self.publish_copy(&source, Arc::new(copy), is_cancelled));
         if result.is_err() {
-            *self.changed_keys.lock() = None;
+            // Closing the copy must not block the writers.
+            let changes = std::mem::take(&mut *self.changes.lock());
+            drop(changes);
             self.delete_other_versions()?;
         }
         result.map(|()| source)
@@ -276,10 +257,7 @@ impl RewritableDatabase {
             let rows = source_keyspace.range(..SEQUENCE_PREFIX).enumerate();
             keyspace.ingest_rows(rows.map(|(row_index, row)| {
                 if row_index % CHECK_INTERVAL_ROWS == 0 {
-                    if is_cancelled() {
-                        return Err(io::ErrorKind::Interrupted.into());
-                    }
-                    check_free_space(&path)?;
+                    check_rewrite(&path, is_cancelled)?;
                 }
                 row.into_inner().map_err(convert_error)
             }))?;
@@ -287,30 +265,29 @@ impl RewritableDatabase {
         Ok(DatabaseVersion { number, ..copy })
     }
 
-    fn publish_copy(&self, source: &DatabaseVersion, copy: DatabaseVersion) -> io::Result<()> {
+    fn publish_copy(
+        &self,
+        source: &DatabaseVersion,
+        copy: Arc<DatabaseVersion>,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> io::Result<()> {
         let path = get_version_path(&self.base_path, copy.number);
         sync_path(get_parent(&path))?;
-        for _ in 0..MAX_CATCH_UP_PASSES {
-            let keys = self
-                .changed_keys
-                .lock()
-                .replace(Vec::new())
-                .unwrap_or_default();
-            let is_last_pass = keys.len() <= CATCH_UP_BATCH_ROWS;
-            copy.copy_rows(source, keys)?;
-            if is_last_pass {
-                break;
-            }
-        }
-        let mut changed_keys = self.changed_keys.lock();
-        copy.copy_rows(source, changed_keys.take().unwrap_or_default())?;
+        copy_spooled_rows(&self.changes, source, &copy, &|| {
+            check_rewrite(&path, is_cancelled)
+        })?;
+        // The second sync, which blocks the writers, then has only their latest rows to write.
+        sync_database(&copy.database)?;
+        let mut changes = self.changes.lock();
+        changes.finish_tracking()?;
+        sync_database(&copy.database)?;
         File::create(path.join(COMPLETE_FILE))?;
         if let Err(error) = sync_path(&path) {
             // The copy must stop being current before `source` takes another write.
             fs::remove_file(path.join(COMPLETE_FILE))?;
             return Err(error);
         }
-        *self.previous.lock() = Arc::downgrade(&self.current.swap(Arc::new(copy)));
+        *self.previous.lock() = Arc::downgrade(&self.current.swap(copy));
         Ok(())
     }
 
@@ -361,7 +338,11 @@ fn get_parent(path: &Path) -> &Path {
         .expect("a database is inside a data directory")
 }
 
-fn check_free_space(path: &Path) -> io::Result<()> {
+/// Fails if the rewrite to `path` must stop.
+fn check_rewrite(path: &Path, is_cancelled: &dyn Fn() -> bool) -> io::Result<()> {
+    if is_cancelled() {
+        return Err(io::ErrorKind::Interrupted.into());
+    }
     let statistics = rustix::fs::statvfs(path)?;
     if statistics.f_bavail.saturating_mul(statistics.f_frsize) < MIN_FREE_BYTES {
         let cause = format!(
@@ -375,10 +356,12 @@ fn check_free_space(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
     use std::collections::BTreeMap;
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use super::*;
+    use crate::storage::rewrite_changes::CATCH_UP_BATCH_ROWS;
     use crate::test_data::create_keys;
 
     fn open_rewritable(directory: &Path) -> Arc<RewritableDatabase> {
@@ -428,6 +411,34 @@ mod tests {
         assert_eq!(list_versions(&database.base_path).unwrap(), [4]);
         drop(database);
         assert!(read_rows(&open_rewritable(directory.path())) == expected);
+    }
+
+    #[test]
+    fn rewrite_copies_bounded_batches_and_ends_although_writers_are_faster() {
+        const BATCH_COUNT: usize = 3;
+        let directory = tempfile::tempdir().unwrap();
+        let database = open_rewritable(directory.path());
+        let create_rows = |round: usize| {
+            // Later rounds overwrite or delete every second row, between its read and its copy.
+            let numbers = (0..BATCH_COUNT * CATCH_UP_BATCH_ROWS).step_by(round.clamp(1, 2));
+            Vec::from_iter(numbers.map(|number| {
+                let value = (number % 7 != round).then(|| Slice::from(round.to_be_bytes()));
+                (0, Slice::from(number.to_be_bytes()), value)
+            }))
+        };
+        database
+            .write_rows(vec![(0, "key".into(), Some("value".into()))])
+            .unwrap();
+        let round = Cell::new(0);
+        let write_round = || {
+            round.set(round.get() + 1);
+            database.write_rows(create_rows(round.get())).is_err()
+        };
+        let source = database.replace_version(&write_round).unwrap();
+        assert_eq!(round.get(), 1 + BATCH_COUNT);
+        let rows = source.keyspaces[0].range(..SEQUENCE_PREFIX);
+        let expected: BTreeMap<_, _> = rows.map(|row| row.into_inner().unwrap()).collect();
+        assert!(expected.len() > 2 * CATCH_UP_BATCH_ROWS && read_rows(&database) == expected);
     }
 
     #[tokio::test]

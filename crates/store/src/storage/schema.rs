@@ -26,6 +26,7 @@
 //! | `r`, report ID | [`Record`] |
 //! | `s`, hash of an identifier, report ID | empty |
 //! | `t`, token | the tally of a token with several live reports |
+//! | `U`, token hash, hash of an attribute, expiry time, hash of features | see [`super::schedule_rows`] |
 //! | `v`, log index | the levels of that entry that lookups do not show yet |
 //! | `u`, token hash | the timeline and the scheduled reports of a token; see [`super::look_ahead`] |
 //! | `w`, table, ID | see [`super::disputes`] |
@@ -42,7 +43,7 @@ use nilhaven_crypto::Token;
 use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use serde::{Deserialize, Serialize};
 
-use super::expiry::CLOCK_TOLERANCE_MS;
+use super::expiry::{CLOCK_TOLERANCE_MS, DeletedExpiries};
 use super::look_ahead::LookAhead;
 use super::packed_id::{append_report_id, parse_report_id};
 use super::report_age::AgeLimit;
@@ -65,6 +66,7 @@ pub(super) const PENDING_LEVELS_PREFIX: u8 = b'v';
 pub(super) const REPORT_PREFIX: u8 = b'r';
 pub(super) const SEARCH_PREFIX: u8 = b's';
 pub(super) const SCHEDULE_PREFIX: u8 = b'u';
+pub(super) const SCHEDULED_REPORT_PREFIX: u8 = b'U';
 pub(super) const ERASURE_KEY: &[u8] = b"x";
 
 /// How far the state has come. It is written atomically with every change.
@@ -75,7 +77,7 @@ pub(crate) struct Progress {
     pub live_report_count: u64,
     /// The last expired entry. Reports at or before it are expired.
     pub expiry_cursor: Option<ExpiryEntry>,
-    /// Expiry time of the first entry after the cursor.
+    /// No entry after the cursor has an earlier expiry time. `None` if there is no such entry.
     pub next_expiry_ms: Option<i64>,
     /// See [`LogPosition::epoch`].
     pub epoch: u64,
@@ -91,6 +93,8 @@ pub(crate) struct Progress {
     pub look_ahead: Option<LookAhead>,
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
     pub age_limit: AgeLimit,
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    pub deleted_expiries: DeletedExpiries,
 }
 
 impl Progress {
@@ -168,14 +172,21 @@ impl ExpiryEntry {
         }
     }
 
+    /// Returns the position between the reports that expire before `unix_time_ms` and the others.
+    pub(super) fn create_position(unix_time_ms: i64) -> Self {
+        Self {
+            expires_at_ms: unix_time_ms,
+            report_id: String::new(),
+        }
+    }
+
     /// Returns the entry of `report` in a store without a maximum report age.
     pub(crate) fn from_report(report: &StoredReport) -> Option<Self> {
         Some(Self::new(report.content.expires_at_ms?, &report.content))
     }
 
     pub(super) fn to_key(&self) -> Vec<u8> {
-        // Flipping the sign bit makes negative times sort first.
-        let time = (self.expires_at_ms ^ i64::MIN).to_be_bytes();
+        let time = encode_time(self.expires_at_ms);
         append_report_id(
             &[&[EXPIRY_PREFIX][..], &time].concat(),
             self.report_id.as_bytes(),
@@ -193,6 +204,11 @@ impl ExpiryEntry {
             report_id: parse_report_id(report_id)?,
         })
     }
+}
+
+/// Flipping the sign bit makes negative times sort first.
+pub(super) fn encode_time(time_ms: i64) -> [u8; 8] {
+    (time_ms ^ i64::MIN).to_be_bytes()
 }
 
 pub(super) fn create_report_key(report_id: &str) -> Vec<u8> {

@@ -4,7 +4,8 @@
 //! |---|---|
 //! | 0, day, process ID | a [`StatisticsRow::Counts`] |
 //! | 1, query ID | a [`StatisticsRow::Outcome`] |
-//! | 2, day | the [`OutcomeSums`] of that day's outcomes |
+//! | 2, day, shard | the [`OutcomeSums`] of that day's outcomes whose currency has that shard |
+//! | 2, day | the same for all currencies, in format 4; a shard may subtract from it |
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,6 +18,7 @@ use nilhaven_api::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::engine::convert_error;
 use super::state::{RECORDS, State};
@@ -67,9 +69,11 @@ impl OutcomeSums {
     /// Returns the total of the hits, or of the `clear` verdicts, that have `outcome`.
     pub fn get_total(&self, is_hit: bool, outcome: PaymentOutcome) -> OutcomeTotal {
         let sum = &self.sums[usize::from(is_hit)][usize::from(outcome == PaymentOutcome::Fraud)];
-        let amounts_minor = sum.amounts_minor.iter().map(|(currency, &amount)| {
-            (currency.clone(), amount.min(MAX_AMOUNT_TOTAL.into()) as u64)
-        });
+        let amounts_minor = (sum.amounts_minor.iter())
+            .filter(|(_, amount)| **amount != 0)
+            .map(|(currency, &amount)| {
+                (currency.clone(), amount.min(MAX_AMOUNT_TOTAL.into()) as u64)
+            });
         OutcomeTotal {
             count: sum.count as u64,
             amounts_minor: amounts_minor.collect(),
@@ -133,13 +137,19 @@ impl Transaction<'_> {
         record: &OutcomeRecord,
         replaced: Option<&OutcomeRecord>,
     ) -> io::Result<()> {
-        let key = create_day_key(SUMS_PREFIX, get_query_day(record.query_id));
-        let mut sums: OutcomeSums = self.read_value(&key)?.unwrap_or_default();
-        sums.add_record(record, 1);
-        if let Some(replaced) = replaced {
-            sums.add_record(replaced, -1);
+        for (record, sign) in [(record, 1)]
+            .into_iter()
+            .chain(replaced.map(|record| (record, -1)))
+        {
+            // Keys are not encrypted. With 65,536 shards, a row has few of the 17,576 possible codes.
+            let currency = record.currency.as_deref().unwrap_or_default();
+            let shard = (self.state.search_key).compute_hash(xxh3_64(currency.as_bytes())) as u16;
+            let mut key = create_day_key(SUMS_PREFIX, get_query_day(record.query_id));
+            key.extend(shard.to_be_bytes());
+            let mut sums: OutcomeSums = self.read_value(&key)?.unwrap_or_default();
+            sums.add_record(record, sign);
+            self.pending_rows.insert(key, Some(encode(&sums)));
         }
-        self.pending_rows.insert(key, Some(encode(&sums)));
         Ok(())
     }
 }
@@ -172,8 +182,10 @@ impl State {
                 total_counts = total_counts.combine(counts, u64::saturating_add);
             }
         }
-        for sums in self.read_statistics_values(create_range(SUMS_PREFIX), usize::MAX)? {
-            total_sums.add_sums(&sums);
+        let (start, end) = create_range(SUMS_PREFIX);
+        let version = self.database.get_version()?;
+        for row in version.keyspaces[RECORDS].range((start, Bound::Excluded(end))) {
+            total_sums.add_sums(&decode(&row.value().map_err(convert_error)?)?);
         }
         Ok((total_counts, total_sums))
     }

@@ -13,25 +13,32 @@ use serde::{Deserialize, Serialize};
 struct Histogram(Vec<(u32, u32)>);
 
 impl Histogram {
-    fn add_value(&mut self, value: u32) {
+    fn add_values(&mut self, value: u32, count: u32) {
         match self.0.binary_search_by_key(&value, |&(value, _)| value) {
-            Ok(position) => self.0[position].1 += 1,
-            Err(position) => self.0.insert(position, (value, 1)),
+            Ok(position) => self.0[position].1 += count,
+            Err(position) => self.0.insert(position, (value, count)),
         }
     }
 
-    /// Removes one report with `value`.
-    fn remove_value(&mut self, value: u32) -> Option<()> {
+    /// Removes `removed_count` reports with `value`.
+    fn remove_values(&mut self, value: u32, removed_count: u32) -> Option<()> {
         let position = self
             .0
             .binary_search_by_key(&value, |&(value, _)| value)
             .ok()?;
         let (_, count) = self.0.get_mut(position)?;
-        *count = count.checked_sub(1)?;
+        *count = count.checked_sub(removed_count)?;
         if *count == 0 {
             self.0.remove(position);
         }
         Some(())
+    }
+
+    fn list_attributes(
+        &self,
+        create_attribute: fn(u32) -> Attribute,
+    ) -> impl Iterator<Item = (Attribute, u32)> {
+        (self.0.iter()).map(move |&(value, count)| (create_attribute(value), count))
     }
 
     fn count_reports(&self) -> u32 {
@@ -41,6 +48,15 @@ impl Histogram {
     fn get_maximum(&self) -> Option<u32> {
         self.0.last().map(|&(value, _)| value)
     }
+}
+
+/// One of the values by which a [`Tally`] counts reports. Its encoding is part of the disk format.
+#[derive(Clone, Copy, Serialize)]
+pub(super) enum Attribute {
+    Category(u8),
+    AmountDigits(u32),
+    ConfirmedDay(u32),
+    OwnLevel(u32),
 }
 
 /// The live reports on one token.
@@ -63,26 +79,66 @@ impl Tally {
     }
 
     pub(super) fn add_report(&mut self, report: &Features) {
+        self.add_reports(report, 1);
+    }
+
+    /// Adds `count` equal reports.
+    pub(super) fn add_reports(&mut self, report: &Features, count: u32) {
         if report.own_level() > 0 {
-            return self.own_levels.add_value(report.own_level().into());
+            return self.own_levels.add_values(report.own_level().into(), count);
         }
-        self.category_counts[get_category_index(report)] += 1;
-        self.amount_digits.add_value(report.amount_digits().into());
-        self.confirmed_days
-            .add_value(report.confirmed_unix_day().into());
+        self.category_counts[get_category_index(report)] += count;
+        (self.amount_digits).add_values(report.amount_digits().into(), count);
+        (self.confirmed_days).add_values(report.confirmed_unix_day().into(), count);
     }
 
     /// Returns `None` if the tally cannot have contained `report`.
     pub(super) fn remove_report(&mut self, report: &Features) -> Option<()> {
+        self.remove_reports(report, 1)
+    }
+
+    /// Returns `None` if the tally cannot have contained `count` reports that equal `report`.
+    pub(super) fn remove_reports(&mut self, report: &Features, count: u32) -> Option<()> {
         if report.own_level() > 0 {
-            return self.own_levels.remove_value(report.own_level().into());
+            return self.remove_attribute(Attribute::OwnLevel(report.own_level().into()), count);
         }
-        let category_count = &mut self.category_counts[get_category_index(report)];
-        *category_count = category_count.checked_sub(1)?;
-        self.amount_digits
-            .remove_value(report.amount_digits().into())?;
-        self.confirmed_days
-            .remove_value(report.confirmed_unix_day().into())
+        self.remove_attribute(Attribute::Category(get_category_index(report) as u8), count)?;
+        self.remove_attribute(
+            Attribute::AmountDigits(report.amount_digits().into()),
+            count,
+        )?;
+        self.remove_attribute(
+            Attribute::ConfirmedDay(report.confirmed_unix_day().into()),
+            count,
+        )
+    }
+
+    /// Returns `None` if the tally cannot have contained the reports of `other`.
+    pub(super) fn remove_tally(&mut self, other: &Self) -> Option<()> {
+        (other.list_attributes())
+            .try_for_each(|(attribute, count)| self.remove_attribute(attribute, count))
+    }
+
+    fn remove_attribute(&mut self, attribute: Attribute, count: u32) -> Option<()> {
+        match attribute {
+            Attribute::Category(index) => {
+                let category_count = &mut self.category_counts[usize::from(index)];
+                *category_count = category_count.checked_sub(count)?;
+                Some(())
+            }
+            Attribute::AmountDigits(digits) => self.amount_digits.remove_values(digits, count),
+            Attribute::ConfirmedDay(day) => self.confirmed_days.remove_values(day, count),
+            Attribute::OwnLevel(level) => self.own_levels.remove_values(level, count),
+        }
+    }
+
+    /// Lists each attribute that a report has, with the number of such reports.
+    pub(super) fn list_attributes(&self) -> impl Iterator<Item = (Attribute, u32)> {
+        let categories = (0..).map(Attribute::Category).zip(self.category_counts);
+        (categories.filter(|&(_, count)| count > 0))
+            .chain(self.amount_digits.list_attributes(Attribute::AmountDigits))
+            .chain(self.confirmed_days.list_attributes(Attribute::ConfirmedDay))
+            .chain(self.own_levels.list_attributes(Attribute::OwnLevel))
     }
 
     pub(super) fn needs_storage(&self) -> bool {

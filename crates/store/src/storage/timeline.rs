@@ -66,6 +66,21 @@ impl ScheduledReports {
         self.0.is_empty()
     }
 
+    pub(super) fn count_groups(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Lists each expiry time and features with their number of reports.
+    pub(super) fn list_groups(&self) -> impl Iterator<Item = (i64, Features, u32)> {
+        (self.0.iter()).filter_map(|(&(time_ms, bits), &count)| {
+            Some((time_ms, Features::from_bits(bits)?, count))
+        })
+    }
+
+    pub(super) fn set_count(&mut self, expires_at_ms: i64, report: Features, count: u32) {
+        self.0.insert((expires_at_ms, report.to_bits()), count);
+    }
+
     pub(super) fn add_report(&mut self, expires_at_ms: i64, report: Features) {
         *self.0.entry((expires_at_ms, report.to_bits())).or_default() += 1;
     }
@@ -85,7 +100,7 @@ impl ScheduledReports {
         for (time_ms, reports) in &self.0.iter().chunk_by(|((time_ms, _), _)| *time_ms) {
             for (&(_, bits), &count) in reports {
                 let report = Features::from_bits(bits)?;
-                (0..count).try_for_each(|_| tally.remove_report(&report))?;
+                tally.remove_reports(&report, count)?;
             }
             let remaining = tally.to_features();
             if steps

@@ -2,6 +2,7 @@
 //! divided into transactions, so every replica reaches the same state.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::hash_map;
 use std::io;
 use std::sync::Arc;
@@ -35,6 +36,9 @@ use crate::raft_types::{Command, Entry, Operation, Outcome, StoredMembership};
 use crate::recovery::history::get_history_number;
 use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
 use crate::rescoring::queue_row::Priority;
+
+/// A transaction ends after the entry that reaches this many reads of reports. Even an empty command may expire 1,024.
+const MAX_TRANSACTION_RECORDS: usize = 8192;
 
 pub(super) struct PendingTally {
     pub(super) tally: Tally,
@@ -105,6 +109,7 @@ pub(super) struct Transaction<'a> {
     api_tokens: Option<Arc<TokenTable>>,
     pending_tallies: HashMap<Token, PendingTally>,
     read_ahead: Option<ReadAhead>,
+    read_record_count: Cell<usize>,
     /// Taken from `shards_slot`, to which a commit returns it.
     pub(super) shards: Shards,
     shards_slot: MutexGuard<'a, Option<(Shards, Progress)>>,
@@ -138,6 +143,7 @@ impl<'a> Transaction<'a> {
             api_tokens: None,
             pending_tallies: HashMap::default(),
             read_ahead: None,
+            read_record_count: Cell::default(),
             shards,
             shards_slot,
             are_rules_changed: false,
@@ -148,12 +154,16 @@ impl<'a> Transaction<'a> {
         })
     }
 
+    /// Applies the first of `entries`, and further ones up to [`MAX_TRANSACTION_RECORDS`].
     pub(super) fn apply_entries(&mut self, entries: &[Entry]) -> io::Result<Vec<Vec<Outcome>>> {
         std::thread::scope(|scope| {
             self.read_ahead = start_read_ahead(scope, self.state, entries);
             entries
                 .iter()
-                .map(|entry| self.apply_entry(entry))
+                .map_while(|entry| {
+                    (self.read_record_count.get() < MAX_TRANSACTION_RECORDS)
+                        .then(|| self.apply_entry(entry))
+                })
                 .collect()
         })
     }
@@ -397,10 +407,7 @@ impl<'a> Transaction<'a> {
     fn change_api_token(&mut self, change: TokenChange) -> Result<ScopeSet, TokenError> {
         let stored = &self.state.api_tokens;
         let table = self.api_tokens.get_or_insert_with(|| stored.load_full());
-        let result = Arc::make_mut(table).apply_change(change);
-        self.pending_rows
-            .insert(API_TOKENS_KEY.to_vec(), Some(encode(table)));
-        result
+        Arc::make_mut(table).apply_change(change)
     }
 
     pub(super) fn read_record(&self, report_id: &str) -> io::Result<Option<Record<'static>>> {
@@ -413,6 +420,7 @@ impl<'a> Transaction<'a> {
         report_id: &str,
         committed: Option<Option<Record<'static>>>,
     ) -> io::Result<Option<Record<'static>>> {
+        self.read_record_count.update(|count| count + 1);
         let key = create_report_key(report_id);
         match self.pending_rows.get(&key) {
             Some(value) => (value.as_deref())
@@ -539,6 +547,9 @@ impl<'a> Transaction<'a> {
 
     pub(super) fn commit(mut self) -> io::Result<Progress> {
         self.write_staging();
+        if let Some(table) = &self.api_tokens {
+            (self.pending_rows).insert(API_TOKENS_KEY.to_vec(), Some(encode(table)));
+        }
         let changes = self
             .pending_tallies
             .iter()

@@ -3,6 +3,7 @@
 mod amendments;
 mod apply_batches;
 mod audit;
+mod bounded_work;
 mod coming_days;
 mod disk_faults;
 mod dispute_backup;
