@@ -29,7 +29,7 @@ impl Node {
         newest.allows_former_report_age
             && (1..newest.version)
                 .filter_map(|number| versions.get_current(number, now))
-                .any(|version| !version.manifest.allows_former_report_age)
+                .any(|version| !version.consortium.manifest.allows_former_report_age)
     }
 
     /// Applies each new maximum while this node leads its store.

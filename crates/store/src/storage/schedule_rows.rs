@@ -9,8 +9,6 @@ use std::ops::Bound;
 
 use nilhaven_crypto::TokenHash;
 use nilhaven_index::{Features, MAX_REPORT_COUNT};
-use serde::Serialize;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::expiry::Direction;
 use super::schema::{SCHEDULED_REPORT_PREFIX, encode_time};
@@ -23,18 +21,11 @@ use crate::codec::{decode, encode};
 /// The value of a row: an expiry time, a report's features, and the number of such reports.
 type ReportGroup = (i64, Features, u32);
 
+fn create_attribute_prefix(hash: TokenHash, attribute: Attribute) -> Vec<u8> {
+    encode(&(SCHEDULED_REPORT_PREFIX, hash, attribute))
+}
+
 impl Transaction<'_> {
-    /// Keys are not encrypted, so they must not show what a report says.
-    fn compute_keyed_hash(&self, hash: TokenHash, value: impl Serialize) -> [u8; 8] {
-        let unkeyed_hash = xxh3_64(&encode(&(hash, value)));
-        (self.state.search_key.compute_hash(unkeyed_hash)).to_be_bytes()
-    }
-
-    fn create_attribute_prefix(&self, hash: TokenHash, attribute: Attribute) -> Vec<u8> {
-        let attribute_hash = self.compute_keyed_hash(hash, attribute);
-        [&[SCHEDULED_REPORT_PREFIX][..], &hash.0, &attribute_hash].concat()
-    }
-
     /// Adds `change` to the number of reports with `features` that expire at `time_ms`. Returns false
     /// if there are too few to remove.
     pub(super) fn change_report_rows(
@@ -43,13 +34,9 @@ impl Transaction<'_> {
         (time_ms, features): (i64, Features),
         change: i64,
     ) -> io::Result<bool> {
-        let suffix = [
-            encode_time(time_ms),
-            self.compute_keyed_hash(hash, (time_ms, features)),
-        ]
-        .concat();
+        let suffix = [encode_time(time_ms), features.to_bits().to_be_bytes()].concat();
         let keys = Vec::from_iter(Tally::from_features(&features).list_attributes().map(
-            |(attribute, _)| [&self.create_attribute_prefix(hash, attribute)[..], &suffix].concat(),
+            |(attribute, _)| [&create_attribute_prefix(hash, attribute)[..], &suffix].concat(),
         ));
         let stored: Option<ReportGroup> = self.read_value(&keys[0])?;
         let Ok(count) = u32::try_from(i64::from(stored.map_or(0, |group| group.2)) + change) else {
@@ -77,7 +64,7 @@ impl Transaction<'_> {
                 Attribute::Category(_) => count.min(MAX_REPORT_COUNT.into()),
                 _ => 1,
             };
-            let prefix = self.create_attribute_prefix(hash, attribute);
+            let prefix = create_attribute_prefix(hash, attribute);
             let range = (
                 Bound::Included([&prefix[..], &encode_time(start_ms)].concat()),
                 Bound::Included([&prefix[..], &[u8::MAX; 16]].concat()),

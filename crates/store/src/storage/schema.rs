@@ -26,7 +26,7 @@
 //! | `r`, report ID | [`Record`] |
 //! | `s`, hash of an identifier, report ID | empty |
 //! | `t`, token | the tally of a token with several live reports |
-//! | `U`, token hash, hash of an attribute, expiry time, hash of features | see [`super::schedule_rows`] |
+//! | `U`, token hash, attribute, expiry time, features | see [`super::schedule_rows`] |
 //! | `v`, log index | the levels of that entry that lookups do not show yet |
 //! | `u`, token hash | the timeline and the scheduled reports of a token; see [`super::look_ahead`] |
 //! | `w`, table, ID | see [`super::disputes`] |
