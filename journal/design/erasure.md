@@ -14,7 +14,7 @@ Only the last option was built. The first two were ruled out from `fjall`'s sour
 | delete, then `major_compact` | The journal rotates only after 64 MB, so a quiet store keeps the content indefinitely. |
 | the same, with 64 MB of padding | It depends on a private constant and on hidden methods. |
 | install a local snapshot | It loads a second index: twice the memory, daily. |
-| copy the live rows while writes continue, then switch | Writers wait only for the last changed rows. It needs disk space for the copy. |
+| copy the live rows while writes continue, then switch | Writers wait only for [one batch of rows](../bugs/compaction-never-catches-up.md) at a time. It needs disk space for the copy. |
 
 A tombstone keeps no hash of the content, because card numbers can be enumerated. Other content under a retracted ID
 therefore gives `retracted` instead of 409.

@@ -31,6 +31,23 @@ One run with the test profile on a busy machine, six members of one node. The la
 | to 180 days | 552,000 | 46 s | again after 43 s |
 | to none | 905,000 | 30 s | again after 23 s |
 
+## Changing the maximum
+
+A sweep takes hours in a large store, and all members sweep at once. Omitting those that have not finished [refused all queries](../bugs/report-age-change-refuses-queries.md).
+
+| option | why not |
+|---|---|
+| The maximum takes effect at a stated time, and stores prepare for it | A store would hold both orders, and a timeline in memory for every identifier that changes. Timelines and standby tables cannot express a revival. |
+| Levels that are right without a sweep | The index has one summary for each identifier, as above. |
+| A sweep of only the reports that change | It needs a second order. A first maximum changes most reports, so the outage stays. |
+| Each member marks its contribution, and a verdict says whether any did | The most precise, and it needs no second version. It changes the value, the votes and the decision log, and shows when the slowest member finishes or returns. |
+| The manifest allows former maximums until a stated time | Signing can outlast a default period, which brings the outage back. Members, holders and retries would have to agree on the time. |
+| **The manifest allows former maximums until a later version ends that** | Chosen. The others were not built. |
+
+The verdict's field is a function of the value's manifest version. So a retry repeats it, and it says nothing about any member.
+A leader starts its sweep only once it accepts no batch of a version without the setting, which takes 15 s. A sibling that installs the manifest later accepts such batches for that much longer.
+Tables from the middle of a sweep name the maximum 0, so they stop counting with the second version.
+
 ## The scorer
 
 The manifest holds the table as a string of TOML. As JSON numbers, the thresholds would make the hash depend on float parsing, and `inf` could not be written. It would also make the manifest crate depend on the gRPC client.

@@ -1,0 +1,14 @@
+# A compaction during an import never caught up, and then blocked the store
+
+**Found by** the independent tester of limits, a model.
+
+**Symptom.** A node applied nothing for 17 to 37 s, or finished only after the import, with 550 MiB more memory.
+
+**Cause.** Each pass copied the rows that had changed during the previous one, from a list in memory. After 16 passes the rest was copied under the writers' lock, however large.
+
+**Fix.** While the copy is ingested, changed keys go to an unlinked file. After that every write goes to both versions, so the file stops growing.
+Its rows are read without the lock, and written under it in batches of 4,096 rows or 4 MiB. A failed write to the copy fails only the compaction.
+
+**Cost.** Writes are doubled from the end of the ingestion until the switch. The file takes three bytes more than each written key.
+
+**Test.** `rewrite_copies_bounded_batches_and_ends_although_writers_are_faster`.
