@@ -15,7 +15,12 @@ CONVERSIONS = {
     "query_id": UUID,
     **dict.fromkeys(["created_at", "confirmed_at", "expires_at"], datetime.fromisoformat),
 }
-FLAGS_OMITTED_IF_FALSE = ("tampered", "may_include_expired", "may_use_former_report_age", "suspended_identifiers")
+FLAGS_OMITTED_IF_FALSE = (
+    "tampered",
+    "may_include_expired",
+    "may_use_former_report_age",
+    "suspended_identifiers",
+)
 
 
 def convert_fields(fields):

@@ -161,6 +161,10 @@ fn format_response(request: &QueryRequest, response: &QueryResponse) -> anyhow::
 fn format_headline(verdict: &VerdictResponse) -> String {
     let (responders, minimum) = (verdict.responders, verdict.min_responders);
     let name = get_verdict_name(verdict.verdict);
+    let name = match verdict.may_use_former_report_age {
+        true => format!("{name}, possibly by a former maximum report age"),
+        false => name.to_owned(),
+    };
     if verdict.is_complete {
         return format!("{name} ({responders} responders, minimum {minimum})");
     }
@@ -216,6 +220,15 @@ mod tests {
         assert_eq!(
             format_headline(&verdict),
             "clear, incomplete: only 5 of 6 members counted (4 responders, minimum 4)"
+        );
+        let verdict = VerdictResponse {
+            is_complete: true,
+            may_use_former_report_age: true,
+            ..verdict
+        };
+        assert_eq!(
+            format_headline(&verdict),
+            "clear, possibly by a former maximum report age (4 responders, minimum 4)"
         );
     }
 
