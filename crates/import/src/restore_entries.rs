@@ -158,6 +158,7 @@ mod tests {
             let lines = [(2, line.to_string().into_bytes())];
             let entries = parse_entries(&lines, &Default::default(), true).unwrap();
             assert_eq!(entries.token_proofs[0].unproven_count, expected, "{line}");
+            assert_eq!(entries.reports[0].identifiers[0].value(), value);
         }
     }
 }

@@ -8,7 +8,9 @@ use nilhaven_api::{FIRST_REVISION, LevelChange};
 use nilhaven_crypto::Token;
 use serde::de::DeserializeOwned;
 
-use super::schema::{Record, create_checksum_key, create_former_tokens_key};
+use super::schema::{
+    Record, create_aged_levels_key, create_checksum_key, create_former_tokens_key,
+};
 use super::search::list_search_keys;
 use super::state::State;
 use super::transaction::Transaction;
@@ -152,6 +154,9 @@ impl Transaction<'_> {
         if is_content_replaced {
             self.record_erasure();
             self.erase_unused_former_tokens(amended)?;
+            // They are in the order of the replaced identifiers.
+            self.pending_rows
+                .insert(create_aged_levels_key(report_id), None);
         }
         if (is_original || is_content_replaced) && self.read_checksum(report_id)?.is_none() {
             self.pending_rows.insert(

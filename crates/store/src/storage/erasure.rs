@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::Storage;
 use super::engine::convert_error;
 use super::schema::{
-    ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record, create_checksum_key,
-    create_former_tokens_key, create_report_key,
+    ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record,
+    create_aged_levels_key, create_checksum_key, create_former_tokens_key, create_report_key,
 };
 use super::search::list_search_keys;
 use super::state::{CHANGES, COMPACTED_KEY, RECORDS, State, convert_index_error};
@@ -36,8 +36,12 @@ fn list_derived_keys<'a>(
     report: &'a StoredReport,
 ) -> impl Iterator<Item = Vec<u8>> {
     list_search_keys(key, report).chain(
-        [create_former_tokens_key, create_checksum_key]
-            .map(|create_key| create_key(&report.content.report_id)),
+        [
+            create_former_tokens_key,
+            create_checksum_key,
+            create_aged_levels_key,
+        ]
+        .map(|create_key| create_key(&report.content.report_id)),
     )
 }
 

@@ -204,7 +204,7 @@ impl Transaction<'_> {
         if self.progress.is_cursor_ahead_of(unix_time_ms) {
             let step = self.read_expiry_step(cursor, Direction::Backward, unix_time_ms)?;
             for (entry, record) in step.passed {
-                self.write_record(&entry.report_id, record, ReportState::Live)?;
+                self.write_expiry_state(&entry.report_id, record, ReportState::Live)?;
                 self.progress.next_expiry_ms = Some(entry.expires_at_ms);
             }
             self.progress.expiry_cursor = step.next;
@@ -214,7 +214,7 @@ impl Transaction<'_> {
             let start = cursor.max(ExpiryEntry::create_position(due_ms));
             let step = self.read_expiry_step(start, Direction::Forward, unix_time_ms)?;
             for (entry, record) in step.passed {
-                self.write_record(&entry.report_id, record, ReportState::Expired)?;
+                self.write_expiry_state(&entry.report_id, record, ReportState::Expired)?;
                 self.progress.expiry_cursor = Some(entry);
             }
             self.progress.next_expiry_ms = step.next.map(|next| next.expires_at_ms);

@@ -1,5 +1,6 @@
 //! Everything on disk: the Raft log, the report records and the index.
 
+mod aged_levels;
 mod amendment;
 mod approvals;
 pub(crate) mod audit;

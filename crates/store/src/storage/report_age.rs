@@ -162,10 +162,10 @@ impl Transaction<'_> {
                 self.progress.age_limit.advance_sweep(report_id);
                 self.update_schedules(report, true)
             }
-            (ReportState::Live, state) => self.write_record(report_id, record, state),
+            (ReportState::Live, state) => self.write_expiry_state(report_id, record, state),
             (_, ReportState::Live) => {
                 self.progress.age_limit.advance_sweep(report_id);
-                self.write_record(report_id, record, ReportState::Live)
+                self.write_expiry_state(report_id, record, ReportState::Live)
             }
             _ => Ok(()),
         }

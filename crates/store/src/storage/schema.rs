@@ -13,6 +13,7 @@
 //! | `e`, expiry time, report ID | empty |
 //! | `g` | [`Staging`](super::staging::Staging) |
 //! | `h`, report ID | the checksum of the content that the first amendment has replaced |
+//! | `i`, report ID | the scoring service's levels of a report that has expired by its age |
 //! | `j` | the last pruned entry and the newest entry of the audit log |
 //! | `j`, sequence number | an entry of the audit log; see [`super::audit`] |
 //! | `jq`, node, low 16 bits of a request ID | the ID of a recent request for an audit entry |
@@ -217,6 +218,10 @@ pub(super) fn create_report_key(report_id: &str) -> Vec<u8> {
 
 pub(super) fn create_checksum_key(report_id: &str) -> Vec<u8> {
     append_report_id(b"h", report_id.as_bytes())
+}
+
+pub(super) fn create_aged_levels_key(report_id: &str) -> Vec<u8> {
+    append_report_id(b"i", report_id.as_bytes())
 }
 
 pub(super) fn create_former_tokens_key(report_id: &str) -> Vec<u8> {

@@ -1,5 +1,6 @@
 //! A sweep for a new maximum report age that takes several commands.
 
+use nilhaven_scoring::ScorerSettings;
 use tempfile::TempDir;
 
 use super::reference::DAY_MS;
@@ -8,7 +9,8 @@ use crate::config::StoreOptions;
 use crate::raft_types::Operation;
 use crate::storage::Storage;
 use crate::storage::report_age::MaxReportAge;
-use crate::test_data::{create_entry, create_report};
+use crate::storage::schema::create_aged_levels_key;
+use crate::test_data::{create_entry, create_report, hash_identifier};
 
 const TODAY: i64 = 1_000;
 
@@ -107,4 +109,40 @@ async fn one_step_sweeps_few_reports_with_many_identifiers() {
             expected_count
         );
     }
+}
+
+#[tokio::test]
+async fn report_that_a_higher_maximum_revives_has_the_last_level_of_the_scoring_service() {
+    let (directory, options) = (TempDir::new().unwrap(), StoreOptions::default());
+    let mut storage = open_storage(directory.path(), &options).await.unwrap();
+    let reports = [0, 1, 2].map(|number| create_report(&format!("case-{number:04}"), &[number]));
+    let set_levels = reports.iter().map(|report| Operation::RestoreServiceLevel {
+        report_id: report.content.report_id.clone(),
+        hash: hash_identifier(&report.content.identifiers[0]),
+        level: 4,
+    });
+    let commands = vec![
+        vec![Operation::SetScorer(ScorerSettings::ServiceWithFloor)],
+        (0..3).map(|number| create_save(number, 1)).collect(),
+        set_levels.collect(),
+        vec![create_step(2, Some(10))],
+    ];
+    assert_eq!(apply_commands(&mut storage, TODAY, commands).await, 2);
+    assert_eq!(
+        apply_commands(&mut storage, TODAY + 2, vec![vec![]; 2]).await,
+        0
+    );
+    let report_id = "case-0002".to_owned();
+    let key = create_aged_levels_key(&report_id);
+    let commands = vec![
+        vec![Operation::Retract { report_id }],
+        vec![create_step(3, None)],
+    ];
+    assert_eq!(apply_commands(&mut storage, TODAY + 2, commands).await, 2);
+    let state = storage.machine.get_current().state;
+    for report in &reports[..2] {
+        let level = state.index.get(&report.tokens[0]).unwrap().service_level();
+        assert_eq!(ScorerSettings::get_last_answer(level), Some(4));
+    }
+    assert_eq!(state.read_value::<Vec<u8>>(&key).unwrap(), None);
 }
