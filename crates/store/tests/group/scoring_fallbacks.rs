@@ -76,8 +76,8 @@ async fn instance_that_has_not_polled_does_not_lower_a_first_answer() {
             .map(|instance| instance.item_count.load(Ordering::Relaxed))
             .sum()
     };
-    // Two confirmations, a control call, and two repeated calls, of which the first is then committed.
-    wait_until("a second repeated call", || count_items() >= 5).await;
+    // Two confirmations, a control call, and repeated calls, each with a confirmation.
+    wait_until("a third repeated call", || count_items() >= 8).await;
     assert_eq!(wait_for_lookup(group.get_store(0), 0).await, 4);
 }
 
