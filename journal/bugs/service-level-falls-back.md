@@ -13,4 +13,6 @@
 
 **Cost.** One small row for each aged report with a level above 1; backups do not have it. Such a UDID takes two evaluations in an amendment, and an amendment with a device reads the saved report first. After a change of leader with pending levels, the holders answer until those are activated.
 
+In seven rescorings of 200,000 identifiers under faults, no live verdict returned to a replaced level. After the leader was cut off, a covered one did so for 0.5 s, which is within the 5 s of a write. Its cause is not known.
+
 Answers in log entries of 0.6.0 keep their old effect, so that replicas that upgrade at different positions agree.
