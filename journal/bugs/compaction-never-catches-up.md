@@ -9,6 +9,10 @@
 **Fix.** While the copy is ingested, changed keys go to an unlinked file. After that every write goes to both versions, so the file stops growing.
 Its rows are read without the lock, and written under it in batches of 4,096 rows or 4 MiB. A failed write to the copy fails only the compaction.
 
+With only that, one of three runs of the tester's script had a node that was not ready for 4.5 s, at a load average of 150 on 32 cores. The cause was not measured. By the engine's source, a batch sleeps under the lock
+while the copy has unflushed tables, and a sync blocks the mirrored writes. So a batch now first waits for that backlog without the lock, for up to 1 s, and the copy is synced every 16 batches.
+Three further runs had no such moment, but at a load average of 50 to 90. No test shows this second change.
+
 **Cost.** Writes are doubled from the end of the ingestion until the switch. The file takes three bytes more than each written key.
 
 **Test.** `rewrite_copies_bounded_batches_and_ends_although_writers_are_faster`.

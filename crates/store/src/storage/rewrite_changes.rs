@@ -7,16 +7,27 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use fjall::Slice;
+use fjall::{AbstractTree, Slice};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 
+use super::engine::sync_database;
 use super::rewritable::{DatabaseVersion, RowWrite};
 
 /// One write to the copy, which blocks the writers, ends at this many rows or [`CATCH_UP_BATCH_BYTES`].
 pub(super) const CATCH_UP_BATCH_ROWS: usize = 4096;
 const CATCH_UP_BATCH_BYTES: usize = 4 << 20;
+/// A sync of the copy blocks the mirrored writes, so it must have little to write.
+const BATCHES_PER_SYNC: usize = 16;
+/// `fjall` blocks writes from 4 unflushed memtables, and delays them from 20 unmerged runs. The spooled rows
+/// wait below those limits, without the lock, and leave the rest to the mirrored writes.
+const MAX_SEALED_MEMTABLES: usize = 1;
+const MAX_UNMERGED_RUNS: usize = 16;
+/// The mirrored writes alone may keep the copy above those limits.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// It is locked during each write.
 #[derive(Default)]
@@ -89,6 +100,18 @@ fn read_spooled_key(spool: &mut BufReader<File>) -> io::Result<(usize, Slice)> {
     Ok((header[0].into(), key.into()))
 }
 
+fn wait_for_engine_backlog(copy: &DatabaseVersion) {
+    let deadline = Instant::now() + BACKLOG_TIMEOUT;
+    while Instant::now() < deadline
+        && copy.keyspaces.iter().any(|keyspace| {
+            keyspace.raw.sealed_memtable_count() > MAX_SEALED_MEMTABLES
+                || keyspace.raw.tree.l0_run_count() > MAX_UNMERGED_RUNS
+        })
+    {
+        std::thread::sleep(BACKLOG_POLL_INTERVAL);
+    }
+}
+
 /// Starts to mirror writes to `copy`, and brings it up to date with `source`. An error of
 /// `check_progress`, which runs once for each batch, ends that.
 pub(super) fn copy_spooled_rows(
@@ -108,7 +131,13 @@ pub(super) fn copy_spooled_rows(
     drop(guard);
     let mut spool = BufReader::new(spool.into_inner()?);
     spool.rewind()?;
+    let mut batch_count = 0;
     while !spool.fill_buf()?.is_empty() {
+        batch_count += 1;
+        if batch_count % BATCHES_PER_SYNC == 0 {
+            sync_database(&copy.database)?;
+        }
+        wait_for_engine_backlog(copy);
         let (mut rows, mut byte_count) = (Vec::new(), 0);
         while rows.len() < CATCH_UP_BATCH_ROWS
             && byte_count < CATCH_UP_BATCH_BYTES
