@@ -14,7 +14,7 @@ use crate::replica::Replica;
 use crate::report::{ReportRecord, validate_report_id};
 use crate::storage::schema::ExpiryEntry;
 use crate::store::{MAX_EXPORT_PAGE_SIZE, Store};
-use crate::writer::commit_operation;
+use crate::writer::{commit_operation, wait_for_publication};
 
 impl Store {
     /// Returns the first `limit` reports on `identifier` whose IDs follow `after` in byte order.
@@ -99,6 +99,11 @@ impl Store {
         entries.truncate(proven_count);
         let next_after = (entries.last().filter(|_| has_more))
             .map(|last| (last.expires_at_ms, last.report_id.clone()));
+        if purges.is_empty() {
+            // An attempt that has failed may have committed the purges, and the audit entry needs a witness too.
+            self.run_on_store_thread(|node| async move { wait_for_publication(&node).await })
+                .await?;
+        }
         let (node, queue) = (&self.inner.node, &self.inner.imports);
         let outcomes = queue.write(node, purges.into_iter(), false).await?;
         let is_purged = |outcome: &&Outcome| matches!(outcome, Outcome::Retract(_));

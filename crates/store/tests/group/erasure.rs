@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use nilhaven_store::{StoreError, Unavailability};
+
 use crate::harness::*;
 
 #[tokio::test]
@@ -47,4 +49,28 @@ async fn purge_takes_only_reports_that_are_expired_and_before_the_limit() {
         store.get_status().live_report_count == 99
     })
     .await;
+}
+
+#[tokio::test]
+async fn repeated_purge_is_acknowledged_only_with_a_witness_of_its_first_attempt() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    store.set_unix_clock(Arc::new(|| Some(10_000)));
+    let mut reports = create_reports(0..1);
+    reports[0].content.expires_at_ms = Some(0);
+    save_with_retries(store, reports).await;
+
+    store.set_write_gate(Arc::new(|_, _| Box::pin(std::future::ready(false))));
+    // The first attempt is committed, so the second finds nothing to purge.
+    for _ in 0..2 {
+        let result = store.purge_reports(i64::MAX, i64::MAX, None).await;
+        let is_unpublished = matches!(
+            result,
+            Err(StoreError::Unavailable(Unavailability::Unpublished))
+        );
+        assert!(is_unpublished, "{result:?}");
+    }
+    store.set_write_gate(Arc::new(|_, _| Box::pin(std::future::ready(true))));
+    let result = store.purge_reports(i64::MAX, i64::MAX, None).await;
+    assert_eq!(result.unwrap(), (0, None));
 }
