@@ -260,7 +260,7 @@ impl Transaction<'_> {
         (token, report_id): (Token, &str),
         dispute_id: NoticeId,
     ) -> io::Result<()> {
-        self.retract_report(report_id)?;
+        self.retract_known_report(report_id)?;
         let mut link = self.read_link(token, report_id)?;
         link.retracting_id.get_or_insert(dispute_id);
         self.write_link(token, report_id, &link);

@@ -75,6 +75,15 @@ impl Transaction<'_> {
         Ok(outcome)
     }
 
+    /// Like [`Self::retract_report`], for a report that has existed, even if only in a backup's history.
+    pub(super) fn retract_known_report(&mut self, report_id: &str) -> io::Result<()> {
+        if self.retract_report(report_id)? == RetractOutcome::Unknown {
+            let tombstone = Record::create_tombstone(true).encode();
+            (self.pending_rows).insert(create_report_key(report_id), Some(tombstone));
+        }
+        Ok(())
+    }
+
     /// Applies [`crate::raft_types::Operation::Purge`]. The outcome is `Applied(false)` if the report stays.
     pub(super) fn purge_report(
         &mut self,

@@ -4,8 +4,8 @@ use nilhaven_api::Decision::{self, *};
 
 use super::disputes::{DAY_MS, Machine, NOW_MS, TOKEN, create_amendment, create_dispute};
 use crate::codec::encode;
-use crate::raft_types::Operation;
-use crate::report::ReportRecord;
+use crate::raft_types::{Operation, Outcome};
+use crate::report::{ReportRecord, RetractOutcome};
 use crate::storage::dispute_backup::BackupPosition;
 use crate::storage::disputes::{DisputeChange, OwnDispute, Table};
 
@@ -146,5 +146,18 @@ async fn restore_keeps_ballots_and_own_disputes_of_several_pages() {
             restored.read_row::<OwnDispute>(Table::Own, dispute.dispute_id.as_bytes()),
             dispute
         );
+    }
+}
+
+#[tokio::test]
+async fn report_that_a_restored_decision_retracts_is_not_an_unknown_id() {
+    let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
+    let id = source.receive_dispute(0);
+    source.decide_dispute(id, Retract, NOW_MS);
+    restored.restore_backup(&source.back_up_disputes());
+    for mut machine in [source, restored] {
+        let report_id = "a".to_owned();
+        let outcome = machine.apply_operation(Operation::Retract { report_id });
+        assert_eq!(outcome, Outcome::Retract(RetractOutcome::AlreadyRetracted));
     }
 }
