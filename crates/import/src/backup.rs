@@ -112,19 +112,29 @@ pub(crate) async fn write_entries(
 ) -> Result<BackupSummary, ImportError> {
     let replaced_ids = previous.as_ref().map(PreviousBackup::list_full_ids);
     let (mut earlier_backups, mut base_backup) = (Vec::from_iter(previous), None);
+    let mut base_file = None;
     if let Some(path) = base {
         let file = BackupFile::open(client, path, None).await?;
         base_backup = Some(BaseBackup::open(&file)?);
-        // A differential backup cannot express that the member has lost a part of its base. A followed
-        // directory keeps what any history had, so only another member's must be refused.
-        let comparison = match continuation {
-            Some(_) => Comparison::ReportIds,
-            None => Comparison::Everything,
-        };
-        earlier_backups.push(PreviousBackup::open(file, comparison)?);
+        base_file = Some(file);
     }
     let mut pages = pin!(stream_pages(client, true).await?);
     let token_line = TokenLine::fetch(client).await?;
+    if let Some(file) = base_file {
+        // A file without an owner is of an earlier release. If it is encrypted, the member's key has opened it.
+        let is_own = (file.header.owner.as_ref()).map_or(file.header.key_id.is_some(), |owner| {
+            *owner == token_line.api_tokens.owner
+        });
+        // A differential backup cannot express that the member has lost a part of its base. A followed
+        // directory keeps what any history had, so only another member's must be refused.
+        let comparison = match continuation {
+            Some(_) => (!is_own).then_some(Comparison::ReportIds),
+            None => Some(Comparison::Everything),
+        };
+        if let Some(comparison) = comparison {
+            earlier_backups.push(PreviousBackup::open(file, comparison)?);
+        }
+    }
     let (mut header, key) = create_header(client, encryption).await?;
     let audit_head = fetch_audit_head(client).await?;
     let mut audit_start = base_backup.as_ref().and_then(|base| base.audit_head);

@@ -4,6 +4,7 @@ mod backup_contents;
 mod backup_encryption;
 mod backup_levels;
 mod differential_backups;
+mod followed_backups;
 mod former_readings;
 mod merged_backups;
 mod remapped_columns;
@@ -274,6 +275,7 @@ async fn start_member() -> (Client, SharedMember) {
         .route("/v1/backup-keys", post(backup_encryption::get_backup_key))
         .merge(backup_contents::create_router())
         .route("/v1/loss-acceptances", post(accept_loss))
+        .route("/v1/report-changes", get(followed_backups::list_changes))
         .route("/v1/report-state", get(get_report_state))
         .route("/v1/reports", get(list_reports))
         .route(
