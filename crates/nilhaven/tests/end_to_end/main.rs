@@ -26,6 +26,7 @@ mod lost_disks;
 mod maintenance;
 mod member_clocks;
 mod midnight;
+mod model;
 mod privacy;
 mod publishing;
 mod quotas;

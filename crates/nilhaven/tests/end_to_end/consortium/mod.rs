@@ -33,7 +33,7 @@ pub struct Operators {
 }
 
 impl Operators {
-    fn for_cluster(cluster: &TestCluster) -> Self {
+    pub fn for_cluster(cluster: &TestCluster) -> Self {
         let directory = cluster
             .processes
             .get_prepared()

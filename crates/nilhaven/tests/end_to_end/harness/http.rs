@@ -83,8 +83,35 @@ impl Api {
         path: &str,
         body: &str,
     ) -> Response {
+        self.send_with_headers(node, token, None, method, path, body)
+    }
+
+    /// Sends one request with the node's own token, and with `reason` for the audit log.
+    #[track_caller]
+    pub fn send_with_reason(
+        &self,
+        node: &str,
+        reason: &str,
+        method: &str,
+        path: &str,
+        body: &str,
+    ) -> Response {
+        let token = self.file.get_api_token(node).unwrap();
+        self.send_with_headers(node, token, Some(reason), method, path, body)
+    }
+
+    #[track_caller]
+    fn send_with_headers(
+        &self,
+        node: &str,
+        token: &str,
+        reason: Option<&str>,
+        method: &str,
+        path: &str,
+        body: &str,
+    ) -> Response {
         let result = wait_until(&format!("{node} to listen"), || {
-            match self.try_send_with_token(node, token, method, path, body) {
+            match self.try_send_with_headers(node, token, reason, method, path, body) {
                 Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => {
                     Err(error)
                 }
@@ -103,22 +130,26 @@ impl Api {
         body: &str,
     ) -> Result<Response, ureq::Error> {
         let token = self.file.get_api_token(node).unwrap();
-        self.try_send_with_token(node, token, method, path, body)
+        self.try_send_with_headers(node, token, None, method, path, body)
     }
 
-    fn try_send_with_token(
+    fn try_send_with_headers(
         &self,
         node: &str,
         token: &str,
+        reason: Option<&str>,
         method: &str,
         path: &str,
         body: &str,
     ) -> Result<Response, ureq::Error> {
-        let request = ureq::http::Request::builder()
+        let mut request = ureq::http::Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.file.find_node(node).unwrap().url))
             .header("authorization", format!("Bearer {token}"))
             .header("content-type", "application/json");
+        if let Some(reason) = reason {
+            request = request.header("nilhaven-reason", reason);
+        }
         let mut response = match body {
             "" => self.agent.run(request.body(()).unwrap()),
             _ => self.agent.run(request.body(body).unwrap()),

@@ -1,0 +1,251 @@
+//! The contents of a member's store, and the rules that the manual gives for them.
+//!
+//! Nothing here uses or follows the product's code. Change a rule only when its page changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::{SignedDuration, Timestamp};
+use uuid::Uuid;
+
+use super::write::{Content, Decision, LevelChange, Outcome};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Report {
+    pub revision: u64,
+    pub content: Content,
+    /// The content of revision 1, which an export loses.
+    pub original: Option<Content>,
+}
+
+impl Report {
+    /// An expiry is either months ahead, or past before the next comparison.
+    pub fn has_passed_expiry(&self) -> bool {
+        let tomorrow = Timestamp::now() + SignedDuration::from_hours(24);
+        self.content.expires_at.is_some_and(|time| time < tomorrow)
+    }
+
+    /// No report is within a day of a maximum age, so midnight changes nothing.
+    pub fn is_expired(&self, max_age_days: Option<i64>) -> bool {
+        let age_days = (Timestamp::now().duration_since(self.content.confirmed_at)).as_hours() / 24;
+        self.has_passed_expiry() || max_age_days.is_some_and(|maximum| age_days > maximum)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct IncomingDispute {
+    pub device: &'static str,
+    pub decision: Option<Decision>,
+    /// The reports that named `device` at the decision.
+    pub decided_report_ids: BTreeSet<String>,
+}
+
+/// The result of a write for one report, outcome or other row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Receipt {
+    Changed,
+    Duplicate,
+    Conflict,
+    /// The store has lost the content that would tell them apart.
+    DuplicateOrConflict,
+    Retracted,
+    NotFound,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Store {
+    pub reports: BTreeMap<String, Report>,
+    pub retracted_ids: BTreeSet<String>,
+    pub own_disputes: BTreeSet<String>,
+    /// By the disputer's `dispute_id`.
+    pub incoming_disputes: BTreeMap<String, IncomingDispute>,
+    pub outcomes: BTreeMap<Uuid, Outcome>,
+    pub token_names: BTreeSet<String>,
+    pub approved_callers: BTreeSet<String>,
+    /// The `Nilhaven-Reason` of each write, which identifies its audit entry.
+    pub audit_reasons: BTreeSet<String>,
+}
+
+/// The writes of docs/api.md, docs/disputes.md and docs/outcomes.md.
+impl Store {
+    pub fn save_report(&mut self, report_id: &str, content: &Content) -> Receipt {
+        if self.retracted_ids.contains(report_id) {
+            return Receipt::Retracted;
+        }
+        let Some(report) = self.reports.get(report_id) else {
+            let report = Report {
+                revision: 1,
+                content: content.clone(),
+                original: Some(content.clone()),
+            };
+            self.reports.insert(report_id.to_owned(), report);
+            return Receipt::Changed;
+        };
+        match &report.original {
+            Some(original) if original == content => Receipt::Duplicate,
+            Some(_) if report.content != *content => Receipt::Conflict,
+            _ => Receipt::DuplicateOrConflict,
+        }
+    }
+
+    pub fn amend_report(&mut self, report_id: &str, revision: u64, content: &Content) -> Receipt {
+        match self.reports.get_mut(report_id) {
+            None if self.retracted_ids.contains(report_id) => Receipt::Retracted,
+            None => Receipt::NotFound,
+            Some(report) if revision > report.revision => {
+                (report.revision, report.content) = (revision, content.clone());
+                Receipt::Changed
+            }
+            Some(report) if revision == report.revision && report.content == *content => {
+                Receipt::Duplicate
+            }
+            Some(_) => Receipt::Conflict,
+        }
+    }
+
+    pub fn change_level(&mut self, change: &LevelChange) -> Receipt {
+        let Some(report) = self.reports.get(&change.report_id) else {
+            return match self.retracted_ids.contains(&change.report_id) {
+                true => Receipt::Retracted,
+                false => Receipt::NotFound,
+            };
+        };
+        let mut content = report.content.clone();
+        content.level = change.level;
+        self.amend_report(&change.report_id, change.revision, &content)
+    }
+
+    pub fn retract_report(&mut self, report_id: &str) -> Receipt {
+        let is_known = self.reports.remove(report_id).is_some();
+        match self.retracted_ids.insert(report_id.to_owned()) {
+            true if !is_known => Receipt::NotFound,
+            _ => Receipt::Retracted,
+        }
+    }
+
+    /// The maximum age purges nothing, and a suspension spares its report.
+    pub fn purge_reports(&mut self) {
+        for (report_id, report) in self.reports.clone() {
+            if report.has_passed_expiry() && self.list_suspended_devices(&report_id).is_empty() {
+                self.retract_report(&report_id);
+            }
+        }
+    }
+
+    pub fn decide_dispute(&mut self, dispute_id: &str, decision: Decision) -> Receipt {
+        let report_ids = self.list_report_ids(self.incoming_disputes[dispute_id].device);
+        let dispute = self.incoming_disputes.get_mut(dispute_id).unwrap();
+        match Some(decision).cmp(&dispute.decision) {
+            std::cmp::Ordering::Less => return Receipt::Conflict,
+            std::cmp::Ordering::Equal => return Receipt::Duplicate,
+            std::cmp::Ordering::Greater => {}
+        }
+        dispute.decision = Some(decision);
+        dispute.decided_report_ids = report_ids.clone();
+        if decision == Decision::Retract {
+            for report_id in &report_ids {
+                self.retract_report(report_id);
+            }
+        }
+        Receipt::Changed
+    }
+
+    pub fn record_outcome(&mut self, query_id: Uuid, outcome: &Outcome) -> Receipt {
+        match self.outcomes.get(&query_id) {
+            Some(saved) if saved == outcome => Receipt::Duplicate,
+            Some(saved) if saved.revision >= outcome.revision => Receipt::Conflict,
+            _ => {
+                self.outcomes.insert(query_id, outcome.clone());
+                Receipt::Changed
+            }
+        }
+    }
+}
+
+/// The reads of docs/disputes.md and docs/scoring.md.
+impl Store {
+    /// Lists the live and expired reports that name `device` as a suspect.
+    pub fn list_report_ids(&self, device: &str) -> BTreeSet<String> {
+        (self.reports.iter())
+            .filter(|(_, report)| report.content.suspects.contains(&device))
+            .map(|(report_id, _)| report_id.clone())
+            .collect()
+    }
+
+    /// Lists the report's suspects for which a dispute has suspended it.
+    pub fn list_suspended_devices(&self, report_id: &str) -> Vec<&'static str> {
+        let mut devices = self.reports[report_id].content.suspects.clone();
+        devices.retain(|device| {
+            self.incoming_disputes.values().any(|dispute| {
+                (dispute.device, dispute.decision) == (*device, Some(Decision::Suspend))
+                    && dispute.decided_report_ids.contains(report_id)
+            })
+        });
+        devices
+    }
+
+    /// Returns the level under the scorer `report_count` with its default thresholds.
+    pub fn get_level(&self, device: &str, max_age_days: Option<i64>) -> u8 {
+        let own_levels: Vec<_> = (self.list_report_ids(device).iter())
+            .filter(|id| !self.reports[*id].is_expired(max_age_days))
+            .filter(|id| !self.list_suspended_devices(id).contains(&device))
+            .map(|id| self.reports[id].content.level)
+            .collect();
+        let scored_level = match own_levels.iter().filter(|level| level.is_none()).count() {
+            0 => 0,
+            1 => 1,
+            2 => 2,
+            3 | 4 => 3,
+            _ => 4,
+        };
+        own_levels.into_iter().flatten().fold(scored_level, u8::max)
+    }
+}
+
+/// The files of docs/import.md.
+impl Store {
+    /// Returns what an export of the store has.
+    pub fn export_reports(&self) -> Self {
+        let mut reports = self.reports.clone();
+        for report in reports.values_mut().filter(|report| report.revision > 1) {
+            report.original = None;
+        }
+        Self {
+            reports,
+            ..Self::default()
+        }
+    }
+
+    /// Adds `backup`, as a restore does. It has no approvals, and repeats no decision.
+    pub fn merge_backup(&mut self, backup: &Self) {
+        for (report_id, backed_up) in &backup.reports {
+            let report = (self.reports.entry(report_id.clone())).or_insert(backed_up.clone());
+            if backed_up.revision > report.revision {
+                (report.revision, report.content) = (backed_up.revision, backed_up.content.clone());
+            }
+        }
+        self.retracted_ids.extend(backup.retracted_ids.clone());
+        (self.reports).retain(|report_id, _| !self.retracted_ids.contains(report_id));
+        for (dispute_id, backed_up) in &backup.incoming_disputes {
+            let entry = self.incoming_disputes.entry(dispute_id.clone());
+            let dispute = entry.or_insert(backed_up.clone());
+            if backed_up.decision > dispute.decision {
+                *dispute = backed_up.clone();
+            } else if backed_up.decision == dispute.decision {
+                (dispute.decided_report_ids).extend(backed_up.decided_report_ids.clone());
+            }
+        }
+        for (query_id, outcome) in &backup.outcomes {
+            self.record_outcome(*query_id, outcome);
+        }
+        self.own_disputes.extend(backup.own_disputes.clone());
+        self.token_names.extend(backup.token_names.clone());
+        self.audit_reasons.extend(backup.audit_reasons.clone());
+    }
+
+    /// Returns whether `backup` has a report, a revision or a retraction that the store lacks.
+    pub fn lacks_reports_of(&self, backup: &Self) -> bool {
+        let mut merged = self.clone();
+        merged.merge_backup(backup);
+        (&merged.reports, &merged.retracted_ids) != (&self.reports, &self.retracted_ids)
+    }
+}
