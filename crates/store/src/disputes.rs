@@ -2,6 +2,7 @@
 //! durable as a save.
 
 mod decisions;
+mod redelivery;
 mod search;
 
 use nilhaven_api::DisputeCount;

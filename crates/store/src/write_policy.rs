@@ -83,7 +83,9 @@ impl Operation {
                 DisputeChange::Match(_) | DisputeChange::ResolveV4(..) => {
                     (Replicated, Copy::Operation, Rows::Disputes(change))
                 }
-                DisputeChange::Receive(_) => (Replicated, Copy::Operation, Rows::Nothing),
+                DisputeChange::Receive(_) | DisputeChange::Flag(_) => {
+                    (Replicated, Copy::Operation, Rows::Nothing)
+                }
                 // A restore searches again.
                 DisputeChange::Search { .. } => (Committed, Copy::Nothing, Rows::Nothing),
                 DisputeChange::Delete(_) => (Replicated, Copy::Nothing, Rows::Nothing),

@@ -35,8 +35,7 @@ fn read_search_step(state: &State, token: Token) -> std::io::Result<SearchStep> 
         Some(identifier) => {
             state.search_reports(&identifier, &search.listed_through, MAX_DISPUTED_REPORTS)?
         }
-        // A restored or migrated dispute whose reports are all gone is not worth a scan.
-        None if !search.is_first && state.index.get(&token).is_none() => Vec::new(),
+        // Also if the index lacks the token: a higher maximum age revives an expired report.
         None => return Ok(SearchStep::Scan(search.scanned_through)),
     };
     let report_ids = Vec::from_iter(records.into_iter().map(|record| record.report_id));

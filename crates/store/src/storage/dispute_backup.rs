@@ -37,6 +37,8 @@ pub(crate) struct DisputePart {
     pub affected_ids: Vec<String>,
     /// Further reports that name the token.
     pub other_ids: Vec<String>,
+    /// The scoring service's level of the token before its latest suspension, or 0.
+    pub service_level: u8,
 }
 
 impl SavedDispute {
@@ -184,6 +186,7 @@ impl State {
             })?;
             if read_dispute()?.is_some_and(|later| get_phase(&later) == phase) {
                 let part = DisputePart {
+                    service_level: self.read_suspended_level(dispute.token)?,
                     dispute,
                     receipt: self.read_value(&Table::Receipt.create_key(id))?,
                     affected_ids,
@@ -242,7 +245,9 @@ impl Transaction<'_> {
         if restored.receipt.received_at_ms < dispute.receipt.received_at_ms {
             dispute.receipt = restored.receipt.clone();
         }
-        if restored.decision > dispute.decision {
+        let is_newer = restored.decision > dispute.decision;
+        self.merge_suspended_level(dispute.token, part.service_level, is_newer)?;
+        if is_newer {
             (dispute.decision, dispute.resume_after) = (restored.decision, None);
         }
         for report_id in &part.affected_ids {

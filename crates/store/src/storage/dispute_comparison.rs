@@ -33,6 +33,7 @@ impl State {
             DisputeChange::Merge(entries) => return Ok(entries.clone()),
             // A restore searches again, and the migration that follows an operation of format 4 is a merge.
             DisputeChange::Receive(_)
+            | DisputeChange::Flag(_)
             | DisputeChange::Search { .. }
             | DisputeChange::Delete(_)
             | DisputeChange::ResolveV4(..)
@@ -68,10 +69,12 @@ impl State {
 
     /// Returns the matched dispute `id`, with only `report_ids` of its reports.
     fn read_links(&self, id: NoticeId, report_ids: &[String]) -> io::Result<Option<SavedDispute>> {
-        let Some(dispute) = self.read_value(&Table::Matched.create_key(&id.0))? else {
+        let Some(dispute) = self.read_value::<MatchedDispute>(&Table::Matched.create_key(&id.0))?
+        else {
             return Ok(None);
         };
         let mut part = DisputePart {
+            service_level: self.read_suspended_level(dispute.token)?,
             dispute,
             receipt: self.read_value(&Table::Receipt.create_key(&id.0))?,
             affected_ids: Vec::new(),

@@ -240,9 +240,23 @@ impl Transaction<'_> {
     }
 
     fn save_service_level(&mut self, token: Token) -> io::Result<()> {
+        let level = self.load_tally(token)?.service_level;
+        self.merge_suspended_level(token, level, true)
+    }
+
+    /// Keeps `level` for the end of the suspension of `token`, unless it is 0. It replaces another level
+    /// only with `is_newer`.
+    pub(super) fn merge_suspended_level(
+        &mut self,
+        token: Token,
+        level: u8,
+        is_newer: bool,
+    ) -> io::Result<()> {
         let mut row = self.read_disputed_token(token)?;
-        row.service_level = self.load_tally(token)?.service_level;
-        self.write_row(Table::Token, &token.0, &row);
+        if level > 0 && (is_newer || row.service_level == 0) {
+            row.service_level = level;
+            self.write_row(Table::Token, &token.0, &row);
+        }
         Ok(())
     }
 
@@ -274,6 +288,12 @@ impl State {
             self.disputed_tokens.write().insert(parse_token(id)?);
             Ok(true)
         })
+    }
+
+    /// Returns the scoring service's level of `token` before its latest suspension, or 0.
+    pub(super) fn read_suspended_level(&self, token: Token) -> io::Result<u8> {
+        let row: Option<DisputedToken> = self.read_value(&Table::Token.create_key(&token.0))?;
+        Ok(row.unwrap_or_default().service_level)
     }
 
     /// Returns those of `tokens` that may have links.

@@ -11,7 +11,7 @@
 //! | `wt`, token | [`DisputedToken`](super::dispute_links::DisputedToken) |
 //! | `wq`, token | [`Search`](super::dispute_links::Search) |
 //! | `wl`, token, report ID | [`ReportLink`](super::dispute_links::ReportLink) |
-//! | `wm` and `ws` | see [`super::disputes_v4`] |
+//! | `wm`, `ws` and `wv` | see [`super::disputes_v4`] |
 
 use std::io;
 use std::ops::Bound;
@@ -48,6 +48,7 @@ pub(crate) enum Table {
     Token = b't',
     Search = b'q',
     Link = b'l',
+    MigratedRevision = b'v',
 }
 
 impl Table {
@@ -85,6 +86,7 @@ pub struct Receipt {
     /// The Unix time of its arrival.
     pub received_at_ms: i64,
     /// Whether the member's level of the token was above 0 then, or would have been without a suspension.
+    /// See also [`crate::Store::list_redelivered_notices`].
     pub is_flagged: bool,
     /// Whether the notice's manifest version had the same members as the newest one then.
     pub may_vote: bool,
@@ -126,6 +128,8 @@ pub(crate) enum DisputeChange {
     Lift(NoticeId, Vec<String>),
     /// Restores entries of a backup, or migrates rows of format 4.
     Merge(Vec<SavedDispute>),
+    /// Flags receipts whose reports have returned after a loss. A frozen ballot stays.
+    Flag(Vec<(NoticeId, Token)>),
 }
 
 impl DisputeChange {
@@ -181,6 +185,11 @@ impl Transaction<'_> {
             DisputeChange::Receive(receipts) => {
                 for (receipt, token) in receipts {
                     self.save_receipt(receipt, token)?;
+                }
+            }
+            DisputeChange::Flag(flags) => {
+                for (id, token) in flags {
+                    self.flag_receipt(*id, token)?;
                 }
             }
             DisputeChange::Match(ids) => {
@@ -302,6 +311,16 @@ impl Transaction<'_> {
             if receipt.is_flagged {
                 self.write_row(Table::Unresolved, &id, token);
             }
+        }
+        Ok(())
+    }
+
+    fn flag_receipt(&mut self, NoticeId(id): NoticeId, token: &Token) -> io::Result<()> {
+        let receipt = self.read_row::<Receipt>(Table::Receipt, &id)?;
+        if let Some(mut receipt) = receipt.filter(|receipt| !receipt.is_flagged) {
+            receipt.is_flagged = true;
+            self.write_row(Table::Receipt, &id, &receipt);
+            self.write_row(Table::Unresolved, &id, token);
         }
         Ok(())
     }

@@ -6,8 +6,8 @@
 
 use std::io;
 
-use nilhaven_api::Decision;
 use nilhaven_api::limits::MAX_REVISION;
+use nilhaven_api::{Decision, FIRST_REVISION};
 use nilhaven_crypto::Token;
 use nilhaven_disputes::NoticeId;
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,7 @@ impl Transaction<'_> {
             receipt: None,
             affected_ids: Vec::new(),
             other_ids: Vec::new(),
+            service_level: 0,
         };
         for report_id in &dispute.report_ids {
             let is_affected = match dispute.decision {
@@ -111,11 +112,36 @@ impl Transaction<'_> {
                     && report.content.expires_at_ms != suspension.former_expires_at_ms
                     && (!is_lifted || report.content.revision <= suspension.former_revision) =>
             {
+                let revision = get_next_revision(&report);
+                let key = suspension.report_id.as_bytes();
+                self.write_row(Table::MigratedRevision, key, &revision);
                 self.replace_expiry(&report, state, suspension.former_expires_at_ms)
             }
             _ => Ok(()),
         }
     }
+
+    /// Returns whether the save of `report` must replace `saved`, whose revision only the migration has
+    /// made: release 0.6.0 may have given the same number to a later amendment. It is true only once.
+    pub(super) fn take_migrated_revision(
+        &mut self,
+        saved: &StoredReport,
+        report: &StoredReport,
+    ) -> io::Result<bool> {
+        let (key, revision) = (saved.content.report_id.as_bytes(), saved.content.revision);
+        let is_replaced = revision > FIRST_REVISION
+            && report.content.revision == revision
+            && !saved.has_same_content(report)
+            && self.read_row(Table::MigratedRevision, key)? == Some(revision);
+        if is_replaced {
+            self.delete_row(Table::MigratedRevision, key);
+        }
+        Ok(is_replaced)
+    }
+}
+
+fn get_next_revision(report: &StoredReport) -> u64 {
+    MAX_REVISION.min(report.content.revision + 1)
 }
 
 /// The operations.
@@ -293,7 +319,7 @@ impl Transaction<'_> {
     ) -> io::Result<()> {
         let mut amended = saved.clone();
         amended.content.expires_at_ms = expires_at_ms;
-        amended.content.revision = MAX_REVISION.min(saved.content.revision + 1);
+        amended.content.revision = get_next_revision(saved);
         self.replace_report(saved, state, &amended)
     }
 

@@ -27,7 +27,7 @@ pub(super) const MAX_REPORTS_PER_UPDATE: usize = 1024;
 const MAX_SCANNED_TOMBSTONES: u64 = 16 * MAX_REPORTS_PER_UPDATE as u64;
 /// The cursor moves back only if the clock is behind it by more than this, so that a small skew
 /// between two leaders revives nothing.
-pub(super) const CLOCK_TOLERANCE_MS: i64 = 60_000;
+pub(crate) const CLOCK_TOLERANCE_MS: i64 = 60_000;
 /// The age of a backlog of unscheduled reports at which lookups fail. Failing earlier would gain nothing, because holders
 /// answer for this long after a withdrawal.
 const MAX_BACKLOG_AGE_MS: u64 = 3_000;

@@ -373,7 +373,10 @@ impl<'a> Transaction<'a> {
                 self.reveal_report(saved)?;
             }
             return Ok(match existing.report {
-                Some(saved) if saved.content.revision < report.content.revision => {
+                Some(saved)
+                    if saved.content.revision < report.content.revision
+                        || self.take_migrated_revision(&saved, report)? =>
+                {
                     self.replace_report(&saved, existing.state, report)?;
                     SaveOutcome::Amended
                 }

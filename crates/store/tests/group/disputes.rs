@@ -127,3 +127,20 @@ async fn dispute_is_listed_although_its_report_is_retracted_during_the_search() 
         Some(DisputedReports::default())
     );
 }
+
+#[tokio::test]
+async fn restored_dispute_finds_a_report_that_is_not_live() {
+    let (source, restored) = (start_group().await, start_group().await);
+    let (source, store) = (source.get_store(0), restored.get_store(0));
+    let id = receive_dispute(source, 1).await;
+    while source.resolve_disputes().await.unwrap() {}
+    let mut report = create_report("expired", &[1]);
+    report.content.expires_at_ms = Some(NOW_MS - 3_600_000);
+    save_with_retries(store, vec![report]).await;
+    wait_until("the expiry", || look_up(store, 1) == Some(None)).await;
+    let (page, _) = source.back_up_disputes(Vec::new()).await.unwrap().unwrap();
+    store.restore_disputes(&page).await.unwrap();
+    while store.resolve_disputes().await.unwrap() {}
+    let reports = read_listed_reports(store, id).await.unwrap();
+    assert_eq!(reports.report_ids, ["expired"]);
+}

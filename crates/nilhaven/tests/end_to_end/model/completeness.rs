@@ -78,6 +78,7 @@ const OPERATIONS: &[(&str, Source)] = &[
     ("DisputeChange::Decide", Write(Suspend)),
     ("DisputeChange::DecideV4", UPGRADE),
     ("DisputeChange::Delete", BALLOT),
+    ("DisputeChange::Flag", Procedure(AcceptOldDisks)),
     ("DisputeChange::Freeze", BALLOT),
     ("DisputeChange::Lift", Write(Uphold)),
     ("DisputeChange::Match", Write(ReceiveDispute)),

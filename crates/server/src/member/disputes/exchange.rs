@@ -72,11 +72,40 @@ impl Node {
         Ok(())
     }
 
+    /// Flags the receipts in the page after `after` whose reports have returned after a loss, and advances `after`.
+    async fn evaluate_redelivered_notices(
+        &self,
+        after: &mut Option<NoticeId>,
+    ) -> Result<(), StoreError> {
+        let (notices, next_after) = self.store.list_redelivered_notices(*after).await?;
+        let (unix_ms, versions) = (self.store.get_unix_ms()?, self.manifests.get_versions());
+        let unseal_notice = |notice: Notice| {
+            let version = versions.get(notice.manifest_version)?;
+            let token = notice.unseal_token(&version.secrets.sealing_key)?;
+            (notice.is_current(unix_ms)).then(|| (notice.compute_id(), token))
+        };
+        let (ids, tokens): (Vec<_>, Vec<_>) = notices.into_iter().filter_map(unseal_notice).unzip();
+        if !tokens.is_empty() {
+            let flags = self.find_flags(unix_ms, &tokens).await?;
+            let flagged = (ids.into_iter().zip(tokens).zip(flags))
+                .filter_map(|(pair, is_flagged)| is_flagged.then_some(pair));
+            let flagged = Vec::from_iter(flagged);
+            if !flagged.is_empty() {
+                self.store.flag_receipts(flagged).await?;
+            }
+        }
+        *after = next_after;
+        Ok(())
+    }
+
     async fn maintain_repeatedly(self: Arc<Self>) {
-        let mut cleaned_at = Instant::now();
+        let (mut cleaned_at, mut evaluated_through) = (Instant::now(), None);
         loop {
             self.wait_for_next_round().await;
-            let mut result = self.resolve_while_leading().await;
+            let mut result = (self
+                .evaluate_redelivered_notices(&mut evaluated_through)
+                .await)
+                .and(self.resolve_while_leading().await);
             if cleaned_at.elapsed() >= CLEANUP_INTERVAL
                 && let Ok(proven_ms) = self.agreed_clock.read_proven_unix_ms().await
             {

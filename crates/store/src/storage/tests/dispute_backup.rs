@@ -1,13 +1,18 @@
 //! Disputes in backups.
 
 use nilhaven_api::Decision::{self, *};
+use nilhaven_scoring::ScorerSettings;
 
-use super::disputes::{DAY_MS, Machine, NOW_MS, TOKEN, create_amendment, create_dispute};
+use super::disputes::{
+    DAY_MS, Machine, NOW_MS, TOKEN, create_amendment, create_dispute, create_receipt,
+};
 use crate::codec::encode;
 use crate::raft_types::{Operation, Outcome};
 use crate::report::{ReportRecord, RetractOutcome};
 use crate::storage::dispute_backup::BackupPosition;
-use crate::storage::disputes::{DisputeChange, OwnDispute, Table};
+use crate::storage::dispute_decisions::MatchedDispute;
+use crate::storage::disputes::{DisputeChange, OwnDispute, Receipt, Table};
+use crate::test_data::{create_report, hash_identifier};
 
 impl Machine {
     pub(super) fn back_up_reports(&self) -> Vec<Operation> {
@@ -160,4 +165,70 @@ async fn report_that_a_restored_decision_retracts_is_not_an_unknown_id() {
         let outcome = machine.apply_operation(Operation::Retract { report_id });
         assert_eq!(outcome, Outcome::Retract(RetractOutcome::AlreadyRetracted));
     }
+}
+
+#[tokio::test]
+async fn restore_keeps_the_service_level_of_a_suspended_token() {
+    let create_machine = async || {
+        let mut machine = Machine::new().await;
+        machine.apply_operation(Operation::SetScorer(ScorerSettings::ServiceWithFloor));
+        machine
+    };
+    let mut source = create_machine().await;
+    let id = source.receive_dispute(0);
+    source.apply_operation(Operation::RestoreServiceLevel {
+        report_id: "b".into(),
+        hash: hash_identifier(&create_report("b", &[1]).content.identifiers[0]),
+        level: 4,
+    });
+    let step = source.read_first_step(id, Suspend, NOW_MS);
+    source.apply_change(step.clone());
+    let changes = source.get_state().read_changed_disputes(&step).unwrap();
+    let changes = vec![Operation::Dispute(Box::new(DisputeChange::Merge(changes)))];
+    for (disputes, are_disputes_first) in
+        itertools::iproduct!([source.back_up_disputes(), changes], [false, true])
+    {
+        let (mut restored, mut backup) =
+            (create_machine().await, [source.back_up_reports(), disputes]);
+        backup.rotate_left(are_disputes_first.into());
+        restored.restore_backup(&backup.concat());
+        restored.decide_dispute(id, Uphold, NOW_MS);
+        let level = (restored.get_state().index.get(&TOKEN).unwrap()).service_level();
+        assert_eq!(ScorerSettings::get_last_answer(level), Some(4));
+    }
+}
+
+#[tokio::test]
+async fn only_an_unflagged_notice_from_before_a_loss_is_evaluated_again() {
+    let mut machine = Machine::new().await;
+    // The history starts at `NOW_MS`.
+    let receipts = [
+        (-2, -1, false),
+        (-2, 0, true),
+        (-2, 0, false),
+        (1, 1, false),
+    ];
+    let receipts = Vec::from_iter((0..).zip(receipts).map(
+        |(number, (opened_day, received_day, is_flagged))| Receipt {
+            notice: (create_dispute(number, NOW_MS + opened_day * DAY_MS).offer).notice,
+            received_at_ms: NOW_MS + received_day * DAY_MS,
+            is_flagged,
+            ..create_receipt(number)
+        },
+    ));
+    let notice = receipts[2].notice;
+    let receipts = receipts.into_iter().map(|receipt| (receipt, TOKEN));
+    machine.apply_change(DisputeChange::Receive(receipts.collect()));
+    let read_notices =
+        |machine: &Machine| machine.get_state().read_redelivered_notices(None).unwrap();
+    assert_eq!(read_notices(&machine), (Vec::new(), None));
+    machine.apply_operation(Operation::RaiseEpoch(1 << 63));
+    assert_eq!(read_notices(&machine), (vec![notice], None));
+
+    let id = notice.compute_id();
+    machine.apply_change(DisputeChange::Flag(vec![(id, TOKEN)]));
+    machine.apply_change(DisputeChange::Match(vec![id]));
+    assert_eq!(read_notices(&machine), (Vec::new(), None));
+    assert!((machine.read_row::<MatchedDispute>(Table::Matched, &id.0)).is_pending());
+    assert!(machine.freeze_ballot(id, 1).is_flagged);
 }

@@ -7,8 +7,8 @@ use nilhaven_disputes::NoticeId;
 
 use super::disputes::{EXPIRY_MS, Machine, NOW_MS, TOKEN, create_amendment, create_receipt};
 use crate::codec::{decode, encode};
-use crate::raft_types::Operation;
-use crate::report::ReportState;
+use crate::raft_types::{Operation, Outcome};
+use crate::report::{ReportState, SaveOutcome};
 use crate::storage::dispute_backup::SavedDispute;
 use crate::storage::disputes::{DisputeChange, OwnDispute, Receipt, Table};
 use crate::storage::disputes_v4::MatchedDisputeV4;
@@ -167,4 +167,27 @@ fn dispute_page_matches_the_version_3_backup() {
     let page = hex::decode(format!("0201{matched}01{receipt}00{own}")).unwrap();
     let disputes: Vec<SavedDispute> = decode(&page).unwrap();
     assert_eq!(encode(&disputes), page);
+}
+
+#[tokio::test]
+async fn restored_amendment_replaces_the_migrated_revision_of_the_same_number() {
+    let mut source = Machine::new().await;
+    let id = source.receive_dispute_v4(0, TOKEN);
+    source.decide_dispute_v4(id, Suspend, NOW_MS);
+    let save_third_revision = |machine: &mut Machine, token_number| {
+        let mut report = create_report("a", &[token_number]);
+        report.content.revision = 3;
+        machine.apply_operation(Operation::Save(report))
+    };
+    for mut machine in Machine::migrate_and_restore(source).await {
+        assert_eq!(machine.count_flags(), [0, 1]);
+        let outcomes = [3, 3, 2].map(|number| save_third_revision(&mut machine, number));
+        let expected = [
+            SaveOutcome::Amended,
+            SaveOutcome::Duplicate,
+            SaveOutcome::Conflict,
+        ];
+        assert_eq!(outcomes, expected.map(Outcome::Save));
+        assert_eq!(machine.count_flags(), [0, 0]);
+    }
 }
