@@ -161,7 +161,8 @@ impl Run {
         let others = (MAX_AGES_DAYS.into_iter()).filter(|days| *days != self.model.max_age_days);
         let max_age_days = others.choose(&mut self.generator.rng).unwrap();
         let value = max_age_days.map_or("none".to_owned(), |days| days.to_string());
-        let changes = format!("--max-report-age-days {value}");
+        // Otherwise a recovering member may count by a former maximum, which the model does not predict.
+        let changes = format!("--max-report-age-days {value} --allow-former-report-age false");
         self.record_step(changes.clone());
         let cluster = &self.member.cluster;
         Operators::for_cluster(cluster).change_manifest(cluster, &changes, &[], &NODES);
