@@ -454,3 +454,28 @@ fn audit_log_survives_a_restore_onto_empty_disks() {
     assert!(has_save(), "the restore has lost the audit log");
     run_command(&cluster, &["audit", "verify"]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the restore reports a conflict")]
+fn known_issue_backup_from_before_an_amendment_restores_after_a_rebuild() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let directory = TestDirectory::create();
+    let [backup, export] =
+        ["backup", "export.jsonl"].map(|name| directory.join(name).display().to_string());
+    cluster.save_report(NODES[0], "case-1", &["mule"]);
+    run_command(&cluster, &["backup", &backup]).unwrap();
+    run_command(
+        &cluster,
+        &["report", "amend", "case-1", "--add=device:second-mule"],
+    )
+    .unwrap();
+    run_command(&cluster, &["export", &export]).unwrap();
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+    run_command(&cluster, &["import", "--rebuild", &export]).unwrap();
+    run_command(&cluster, &["accept-loss"]).unwrap();
+    if let Err(output) = run_command(&cluster, &["restore", &backup]) {
+        assert!(output.contains("has other content"), "{output}");
+        panic!("the restore reports a conflict");
+    }
+}

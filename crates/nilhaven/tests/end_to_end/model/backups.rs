@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use super::run::Run;
 use super::state::Backup;
+use super::store::Store;
 use crate::harness::{BackgroundProcess, run_failing, wait_until};
 use crate::lost_disks::NODES;
 
@@ -95,11 +96,28 @@ impl Run {
             .choose(&mut self.generator.rng)
             .unwrap();
         let files = format_file_arguments(index, backup.base_index);
-        self.run_recorded_command(format!("restore {files}"));
+        let mut contents = Vec::new();
         for index in backup.base_index.into_iter().chain([index]) {
-            let contents = self.model.backups[index].contents.clone();
-            self.model.restore_backup(&contents);
+            contents.push(self.model.backups[index].contents.clone());
             self.model.backups[index].is_contained = true;
+        }
+        self.run_restore(&files, &contents);
+    }
+
+    fn run_restore(&mut self, files: &str, contents: &[Store]) {
+        let arguments = format!("restore {files}");
+        self.record_step(arguments.clone());
+        let output = self.member.build_command(&arguments).output().unwrap();
+        // See `known_issue_backup_from_before_an_amendment_restores_after_a_rebuild`.
+        let may_conflict =
+            (contents.iter()).any(|backup| self.model.store.lacks_original_of(backup));
+        let has_conflict = String::from_utf8_lossy(&output.stderr).contains("has other content");
+        assert!(
+            output.status.success() || (may_conflict && has_conflict),
+            "{arguments}: {output:?}"
+        );
+        for backup in contents {
+            self.model.restore_backup(backup);
         }
     }
 
@@ -148,8 +166,7 @@ impl Run {
     }
 
     pub fn restore_followed_backup(&mut self) {
-        self.run_recorded_command(format!("restore {FOLLOWED_DIRECTORY}"));
         let contents = self.model.followed_backup.clone().unwrap();
-        self.model.restore_backup(&contents);
+        self.run_restore(FOLLOWED_DIRECTORY, &[contents]);
     }
 }

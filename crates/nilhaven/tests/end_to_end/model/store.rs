@@ -242,6 +242,16 @@ impl Store {
         self.audit_reasons.extend(backup.audit_reasons.clone());
     }
 
+    /// Returns whether `backup` has revision 1 of a report whose original content the store has lost.
+    pub fn lacks_original_of(&self, backup: &Self) -> bool {
+        (self
+            .reports
+            .iter()
+            .filter(|(_, report)| report.original.is_none()))
+        .filter_map(|(report_id, _)| backup.reports.get(report_id))
+        .any(|backed_up| backed_up.revision == 1)
+    }
+
     /// Returns whether `backup` has a report, a revision or a retraction that the store lacks.
     pub fn lacks_reports_of(&self, backup: &Self) -> bool {
         let mut merged = self.clone();
