@@ -14,7 +14,9 @@ The two finds pull in opposite directions: an operator restores the directory to
 A later line replaces the selected one if its revision is higher, or if no earlier line has its revision and content. Otherwise it is left from before the loss. Segments keep each revision that they see.
 An unknown first revision counts as left over, unless the files have another first one.
 
-The rule errs if the member returned to a revision that no file has, such as one that lasted under a second. The restore then gives the member's last state, without the lost revisions.
+The first version erred silently if the member returned to a revision that no file has. That was thought to need a revision that lasted under a second, but the independent tester of the restores, a model,
+showed that any backup from before the directory's first file has such revisions. A line is now proven to be a new write only if the files have other content under its revision. Without that, or if that revision is the first,
+the later line is still selected, since it may be the member's only acknowledged state, and the replaced one is a conflict.
 
 Retractions, decisions and revocations of every history stay, because they are permanent. If two histories saved different content under one ID, the later one's stays, and the exit status is 1.
 

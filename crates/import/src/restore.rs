@@ -31,7 +31,7 @@ use crate::{
     restore_budget::check_import_budget,
     restore_entries::{Entries, parse_entries},
     restore_plan::RestorePlan,
-    restore_revisions::RevisionSelection,
+    restore_revisions::{RevisionSelection, Selection},
     upload::{Uploader, stream_batches},
 };
 
@@ -286,7 +286,7 @@ impl RestoreAttempt<'_> {
             reports,
             token_proofs,
             retracted_ids,
-            replaced_ids,
+            omitted,
             levels,
         } = (tokio::task::spawn_blocking(parse_lines).await).expect("the parser panicked")?;
         let retraction_count = retracted_ids.len() as u64;
@@ -299,8 +299,7 @@ impl RestoreAttempt<'_> {
         let report_ids = Vec::from_iter(reports.iter().map(|report| report.report_id.clone()));
         let outcomes = uploader.upload_reports(reports, token_proofs).await?;
         restore_service_levels(&uploader.client, &levels).await?;
-        let replaced = (replaced_ids.into_iter()).map(|id| (id, ReportOutcome::Duplicate));
-        let outcomes = report_ids.into_iter().zip(outcomes).chain(replaced);
+        let outcomes = report_ids.into_iter().zip(outcomes).chain(omitted);
         Ok((outcomes.collect(), retraction_count))
     }
 
@@ -336,7 +335,12 @@ impl RestoreAttempt<'_> {
         let conflict_count = AtomicU64::new(0);
         let restore_entry = async |entry| {
             if let Entry::Statistics(mut restore) = entry {
-                (restore.rows).retain(|row| self.plan.revisions.is_row_selected(row));
+                restore.rows.retain(|row| {
+                    let selection = self.plan.revisions.classify_row(row);
+                    conflict_count
+                        .fetch_add((selection == Selection::Conflict).into(), Ordering::Relaxed);
+                    selection == Selection::Selected
+                });
                 if !restore.rows.is_empty() {
                     let mut results = self.uploader.client.restore_statistics(&restore).await?;
                     results.retain(|result| *result == ReportOutcome::Conflict);

@@ -1,8 +1,8 @@
 //! Converts the lines of a backup to the reports and retractions that a restore sends.
 
 use nilhaven_api::{
-    FieldError, NormalizedIdentifier, ReportRequest, Role, Rules, ServiceLevel, ValidReport,
-    check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
+    FieldError, NormalizedIdentifier, ReportOutcome, ReportRequest, Role, Rules, ServiceLevel,
+    ValidReport, check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
     validate_report_id,
 };
 use nilhaven_crypto::token_proof::PROOF_BYTES;
@@ -11,7 +11,7 @@ use crate::{
     ImportError,
     backup_file::{Entry, Line, create_damage_error},
     backup_levels::split_token_proof,
-    restore_revisions::RevisionSelection,
+    restore_revisions::{RevisionSelection, Selection},
     upload::TokenProof,
 };
 
@@ -25,7 +25,7 @@ pub(crate) struct Entries {
     pub token_proofs: Vec<TokenProof>,
     pub retracted_ids: Vec<String>,
     /// The reports that are left out, because another line replaces them.
-    pub replaced_ids: Vec<String>,
+    pub omitted: Vec<(String, ReportOutcome)>,
     pub levels: Vec<ServiceLevel>,
 }
 
@@ -38,8 +38,15 @@ pub(crate) fn parse_entries(
     let mut entries = Entries::default();
     for (line, bytes) in lines {
         let result = match serde_json::from_slice(bytes) {
-            Ok(Entry::Report(entry)) if !revisions.is_report_selected(&entry.report) => {
-                entries.replaced_ids.push(entry.report.report_id);
+            Ok(Entry::Report(entry))
+                if let selection = revisions.classify_report(&entry.report)
+                    && selection != Selection::Selected =>
+            {
+                let outcome = match selection {
+                    Selection::Conflict => ReportOutcome::Conflict,
+                    _ => ReportOutcome::Duplicate,
+                };
+                entries.omitted.push((entry.report.report_id, outcome));
                 Ok(())
             }
             Ok(Entry::Report(entry)) => validate_report(&entry.report).map(|mut report| {

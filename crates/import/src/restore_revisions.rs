@@ -2,6 +2,7 @@
 //!
 //! Revisions rise only within one history. After a loss, a later file can have a lower or equal one,
 //! which is either left from before the loss or a new write. A new write replaces the lost revisions.
+//! If the files cannot show that it amends the same report, the replaced revision is a conflict.
 
 use foldhash::HashMap;
 use nilhaven_api::{FIRST_REVISION, ReportRequest, StatisticsRow};
@@ -30,23 +31,51 @@ impl Version {
     }
 }
 
-/// The distinct versions of one key so far. The last one is selected.
+/// What a restore does with one line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Selection {
+    Selected,
+    /// A later write has replaced it.
+    Replaced,
+    /// It is left out for a later line that may be older, or of another report with its ID.
+    Conflict,
+}
+
 #[derive(Default)]
-struct Versions(Vec<Version>);
+struct Versions {
+    /// The distinct versions of one key so far. The last one is selected.
+    known: Vec<Version>,
+    conflicts: Vec<Version>,
+}
 
 impl Versions {
     fn add_version(&mut self, version: Version) {
-        let known_index = self.0.iter().position(|known| *known == version);
+        let known_index = self.known.iter().position(|known| *known == version);
+        let has_rival = (self.known.iter()).any(|known| known.revision == version.revision);
         // The files need not have the original save, so an unknown one is new only beside another.
-        let is_new_write = known_index.is_none()
-            && (version.revision > FIRST_REVISION
-                || self.0.iter().any(|known| known.revision == FIRST_REVISION));
-        let is_higher = (self.0.last()).is_none_or(|last| version.revision > last.revision);
-        if is_new_write || is_higher {
-            known_index.map(|index| self.0.remove(index));
-            self.0.push(version);
+        let may_be_new = known_index.is_none() && (version.revision > FIRST_REVISION || has_rival);
+        let selected = self.known.last().copied();
+        let replaced = selected.filter(|selected| version.revision <= selected.revision);
+        if may_be_new || replaced.is_none() {
+            // Without a rival, it may come from a backup or a disk that is older than the files.
+            if version.revision == FIRST_REVISION || !has_rival {
+                self.conflicts.extend(replaced);
+            }
+            known_index.map(|index| self.known.remove(index));
+            self.known.push(version);
+            self.conflicts.retain(|conflict| *conflict != version);
         } else if known_index.is_none() {
-            self.0.insert(0, version);
+            self.known.insert(0, version);
+        }
+    }
+
+    fn classify_version(&self, version: Version) -> Selection {
+        if self.known.last() == Some(&version) {
+            Selection::Selected
+        } else if self.conflicts.contains(&version) {
+            Selection::Conflict
+        } else {
+            Selection::Replaced
         }
     }
 }
@@ -94,30 +123,37 @@ impl RevisionSelection {
         });
     }
 
-    pub fn is_report_selected(&self, report: &ReportRequest) -> bool {
-        self.is_empty()
-            || self.is_selected(compute_report_key(report), || {
-                Version::new(report.revision, report)
-            })
+    pub fn classify_report(&self, report: &ReportRequest) -> Selection {
+        if self.is_empty() {
+            return Selection::Selected;
+        }
+        self.classify_line(compute_report_key(report), || {
+            Version::new(report.revision, report)
+        })
     }
 
-    pub fn is_row_selected(&self, row: &StatisticsRow) -> bool {
+    pub fn classify_row(&self, row: &StatisticsRow) -> Selection {
         match row {
-            StatisticsRow::Outcome(record) => self.is_selected(*record.query_id.as_bytes(), || {
-                Version::new(record.revision, record)
-            }),
-            StatisticsRow::Counts { .. } => true,
+            StatisticsRow::Outcome(record) => self
+                .classify_line(*record.query_id.as_bytes(), || {
+                    Version::new(record.revision, record)
+                }),
+            StatisticsRow::Counts { .. } => Selection::Selected,
         }
     }
 
-    fn is_selected(&self, key: Key, compute_version: impl Fn() -> Version) -> bool {
-        self.versions.get(&key).is_none_or(|Versions(known)| {
-            let version = compute_version();
-            match self.is_unordered {
-                true => known.iter().all(|other| other.revision <= version.revision),
-                false => known.last() == Some(&version),
-            }
-        })
+    fn classify_line(&self, key: Key, compute_version: impl Fn() -> Version) -> Selection {
+        let Some(versions) = self.versions.get(&key) else {
+            return Selection::Selected;
+        };
+        let version = compute_version();
+        if !self.is_unordered {
+            versions.classify_version(version)
+        } else if (versions.known.iter()).all(|other| other.revision <= version.revision) {
+            Selection::Selected
+        } else {
+            Selection::Replaced
+        }
     }
 }
 
@@ -156,22 +192,30 @@ mod tests {
     #[test]
     fn last_write_is_selected_and_a_revision_from_before_a_loss_is_not() {
         // Each version is its revision and a letter for its content.
-        for (sequence, expected) in [
-            ("1a 2b 3c", "3c"),
-            ("1a 2b 3c 1a", "3c"),
-            ("1a 2b 3c 2b", "3c"),
-            ("3c 1a 1a", "3c"),
-            ("1a 2b 3c 1a 2d", "2d"),
-            ("1a 2b 2d", "2d"),
-            ("1a 2b 1d", "1d"),
-            ("1a 3c 2d 1a", "2d"),
-            ("1a 3c 2d 3c", "3c"),
+        for (sequence, expected, expected_conflict) in [
+            ("1a 2b 3c", "3c", None),
+            ("1a 2b 3c 1a", "3c", None),
+            ("1a 2b 3c 2b", "3c", None),
+            ("3c 1a 1a", "3c", None),
+            ("1a 2b 3c 1a 2d", "2d", None),
+            ("1a 2b 2d", "2d", None),
+            ("1a 2b 1d", "1d", Some("2b")),
+            ("1a 2b 1d 2e", "2e", Some("2b")),
+            ("3c 2b", "2b", Some("3c")),
+            ("1a 3c 2d 1a", "2d", Some("3c")),
+            ("1a 3c 2d 3c", "3c", None),
         ] {
             let parse_version = |text: &str| Version::new(text[..1].parse().unwrap(), &text);
             let mut versions = Versions::default();
             (sequence.split(' ')).for_each(|text| versions.add_version(parse_version(text)));
-            assert!(
-                versions.0.last() == Some(&parse_version(expected)),
+            let find_line = |selection| {
+                (sequence.split(' '))
+                    .find(|text| versions.classify_version(parse_version(text)) == selection)
+            };
+            assert_eq!(find_line(Selection::Selected), Some(expected), "{sequence}");
+            assert_eq!(
+                find_line(Selection::Conflict),
+                expected_conflict,
                 "{sequence}"
             );
         }

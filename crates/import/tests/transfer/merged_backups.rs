@@ -57,6 +57,7 @@ async fn every_history_contributes_and_no_replaced_or_retracted_content_is_ever_
             "0",
             vec![
                 create_token_line("earlier", "1"),
+                create_report_line("amended-again", "replaced", 2),
                 create_report_line("amended-again", "abandoned", 3),
                 create_report_line("amendment-lost", "kept", 2),
                 create_report_line("save-lost", "kept", 1),
