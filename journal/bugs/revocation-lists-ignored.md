@@ -13,6 +13,8 @@ parses the lists, so the check, the start and SIGHUP share one rule. The period 
 
 Keeping only the list with the highest number was rejected: a CA can publish several lists with different scopes, and a wrong choice fails open. With "any list revokes", a stale list can only prolong a hold.
 
+The independent tester of that fix, a model, showed that a revoked issuing CA still worked if `client_ca` was a chain file that had it, since no path checks its anchor. Such a CA, and those below it, are now dropped from the anchors.
+
 **Cost.** A handshake verifies its chain twice with lists, and up to three times that often if the chain is not trusted. An expired certificate now gets 401 instead of a TLS alert.
 
 **Tests.** `crates/transport/tests/client_trust.rs`, and `period_is_that_of_a_verified_path_whatever_the_wall_clock_says`.

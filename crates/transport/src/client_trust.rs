@@ -44,10 +44,44 @@ impl ClientTrust {
             (OwnedCertRevocationList::from_der(der).map(CertRevocationList::from))
                 .map_err(|cause| ClientTrustError::RevocationList(number, cause))
         });
-        Ok(Self {
+        let mut trust = Self {
             anchors: anchors.collect::<Result<_, _>>()?,
             revocation_lists: lists.collect::<Result<_, _>>()?,
-        })
+        };
+        let mut is_revoked = trust.find_revoked_cas(ca_certificates).into_iter();
+        trust.anchors.retain(|_| is_revoked.next() == Some(false));
+        Ok(trust)
+    }
+
+    /// Returns for each certificate whether a list revokes it, or an issuer of it among the others.
+    ///
+    /// A chain file makes an intermediate CA an anchor, whose status no path checks. Both files are the
+    /// operator's, so names suffice.
+    fn find_revoked_cas(&self, certificates: &[CertificateDer<'_>]) -> Vec<bool> {
+        let parsed = Vec::from_iter(certificates.iter().map(|der| {
+            (EndEntityCert::try_from(der).ok()).filter(|ca| ca.issuer() != ca.subject())
+        }));
+        let mut is_revoked = Vec::from_iter(parsed.iter().map(|ca| {
+            ca.as_ref().is_some_and(|ca| {
+                (self.iter_lists(ca.issuer()))
+                    .any(|list| matches!(list.find_serial(ca.serial()), Ok(Some(_))))
+            })
+        }));
+        let has_revoked_issuer = |ca: &EndEntityCert<'_>, is_revoked: &[bool]| {
+            let issuers = (parsed.iter().zip(is_revoked)).filter(|(other, _)| {
+                other
+                    .as_ref()
+                    .is_some_and(|other| other.subject() == ca.issuer())
+            });
+            issuers.map(|(_, &is_revoked)| is_revoked).min() == Some(true)
+        };
+        while let Some(index) = (0..parsed.len()).find(|&index| {
+            !is_revoked[index]
+                && (parsed[index].as_ref()).is_some_and(|ca| has_revoked_issuer(ca, &is_revoked))
+        }) {
+            is_revoked[index] = true;
+        }
+        is_revoked
     }
 
     /// Returns the certificates of a path from `leaf` to an anchor that is valid at `time` and not

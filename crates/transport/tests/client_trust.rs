@@ -105,3 +105,25 @@ fn root_revokes_an_issuing_ca_and_needs_no_list() {
         assert_eq!(find_fault(&trust, &chain), expected);
     }
 }
+
+#[test]
+fn revoked_ca_in_a_chain_file_is_no_anchor_and_nor_are_those_below_it() {
+    let root = create_authority("root", 1, None);
+    let middle = create_authority("middle", 2, Some(&root));
+    let issuer = create_authority("issuer", 3, Some(&middle));
+    let anchors = [&issuer, &middle, &root].map(|ca| ca.der().clone());
+    for (revoked, is_trusted) in [(&[][..], true), (&[2], false)] {
+        let lists = [
+            create_list(&root, revoked),
+            create_list(&middle, &[]),
+            create_list(&issuer, &[]),
+        ];
+        let trust = ClientTrust::new(&anchors, &lists).unwrap();
+        for ca in [&middle, &issuer] {
+            assert_eq!(
+                find_fault(&trust, &[issue_leaf(ca, 9)]).is_none(),
+                is_trusted
+            );
+        }
+    }
+}
