@@ -430,3 +430,24 @@ async fn node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis() {
     .await;
     assert_eq!(check(Local), Some(false));
 }
+
+#[tokio::test]
+#[should_panic(expected = "the revoked token is accepted")]
+async fn known_issue_older_disks_without_a_read_of_the_fence_accept_a_revoked_token() {
+    let mut group = Group::start(1).await;
+    let secret = create_token(&group, "operator").await;
+    group.kill_all();
+    group.save_disk(0);
+    group.start_all().await;
+    revoke_token(&group, "operator").await;
+    group.kill_all();
+    group.restore_disk(0);
+    group.start_all().await;
+    let store = group.get_store(0);
+    store.enable_fence([0; 32]);
+    let caller = store.find_caller(to_credential(&secret), Current).await;
+    assert!(
+        !matches!(caller, Ok(Some(_))),
+        "the revoked token is accepted"
+    );
+}
