@@ -74,7 +74,10 @@ def test_revocation_without_a_witness_outlives_a_start_from_older_disks(consorti
         node.process.send_signal(signal.SIGSTOP)
         shutil.copytree(node.directory, f"{node.directory}-old")
         node.process.send_signal(signal.SIGCONT)
-    wait_for_status(nodes[0], (200,), "DELETE", "/v1/tokens/leaked")
+    # Without the fence the revocation takes effect, but is not acknowledged.
+    assert nodes[0].send_request("DELETE", "/v1/tokens/leaked")[0] == 503
+    for node in nodes:
+        wait_for_status(node, (401,), "GET", "/v1/status", token=token)
 
     # Only a follower stays up, so that no node publishes a witness.
     nodes = sorted(nodes, key=lambda node: node.get_status()["store"]["role"] == "leader")

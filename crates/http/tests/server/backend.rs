@@ -132,6 +132,7 @@ impl nilhaven_http::DisputeBackend for MockBackend {
     ) -> Result<Option<nilhaven_api::IncomingDispute>, ReportError> {
         let dispute = serde_json::json!({
             "id": hex::encode(id), "report_ids": ["case-1"], "report_count": 1, "later_report_ids": [],
+            "suspended_count": 0,
             "received_at": "2025-01-05T09:30:00Z", "review_ends_at": "2025-01-06T09:30:00Z",
         });
         Ok(Some(serde_json::from_value(dispute).unwrap()))

@@ -8,7 +8,7 @@ import java.time.Instant;
  * @param time null if the member's time was unknown
  * @param detail null if the action has none
  * @param reason null if the caller gave none
- * @param restoredFrom if the entry was restored from a backup, its sequence in the log that first recorded it; else null
+ * @param restoredFrom for an entry from a backup, its sequence in the log that first recorded it; else null
  */
 public record AuditEntry(
         long sequence,
