@@ -37,4 +37,7 @@ byte for byte, what a correct writer produces for one case, the device `c-2` and
 ## A shift of every row
 
 `c-1,c-2,d-1` under `cases,device,note` saved `c-2`, and a test had been changed to expect that. A row is now rejected if its device is numbered like the ID in the ignored column before it,
-and the ignored column after it has another kind of ID. A correct file with those bytes needs `--device-pattern` or `--column device=NAME`. The test is `a_shift_of_every_row_makes_no_other_text_the_device`.
+and the ignored column after it has another kind of ID. The test is `a_shift_of_every_row_makes_no_other_text_the_device`.
+
+The independent tester of files, a model, found that this rejected every row of `previous_device,device,customer`. The header now decides: the rule does not apply after a column that is named for a device
+or a relation, such as `replaces`. After any other name, a correct file with those cells needs `--device-pattern` or `--column device=NAME`. The test is `a_device_may_resemble_the_id_in_the_previous_column`.

@@ -9,13 +9,15 @@ use regex::Regex;
 use super::{
     ColumnMapping, Field, ReadOptions,
     column_content::{
-        ACCOUNT_NAME, ATTRIBUTE_NAME, BANK_CODE_NAME, COUNTERPARTY_NAME, contains_iban,
-        detect_field, is_account, is_formerly_ignored, is_key_name, is_long_device_id, is_tax_id,
-        may_be_account_number, may_be_value_of,
+        ACCOUNT_NAME, ATTRIBUTE_NAME, BANK_CODE_NAME, COUNTERPARTY_NAME, SUSPECT_NAME,
+        contains_iban, detect_field, is_account, is_formerly_ignored, is_key_name,
+        is_long_device_id, is_tax_id, may_be_account_number, may_be_value_of,
     },
+    column_layouts::detect_field_by_layout,
     column_samples::{ColumnSample, ColumnSamples},
     columns::is_same_name,
     device_format::{DeviceFormat, compile_pattern},
+    json_rows::ELEMENT_PREFIX,
 };
 
 const REMAPPING_ADVICE: &str = "the file has no report_id, so other columns give new reports: if an earlier release imported it, choose the same columns, or else the rows that it saved are rejected";
@@ -36,9 +38,9 @@ static HOLDER_NAME: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 
-/// The party that a report is about.
-pub(super) static SUSPECT_NAME: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(r"(?i)suspect|mule|fraudster|scammer|perpetrator|offender|t(ä|ae)ter|golpista")
+/// An attribute of a party's bank, such as `beneficiary_bank_lei`.
+static INSTITUTION_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(r"(?i)(bank|agent|psp|institution).?(lei|cnpj|e.?mail|phone|contact)")
 });
 /// Another spelling of a name for which [`is_formerly_ignored`] holds, such as `CPF/CNPJ`.
 static REGIONAL_NAME: LazyLock<Regex> = LazyLock::new(|| {
@@ -113,7 +115,15 @@ impl ColumnCheck<'_> {
             let is_holder =
                 has_several_values && HOLDER_NAME.is_match(name) && sample.is_constant();
             let only_repeats = sample.has_repetitions && sample.first_values.is_empty();
-            sample.field.is_none() && !is_holder && !only_repeats && !UNREPORTED_NAME.is_match(name)
+            let element_key = name.strip_prefix(ELEMENT_PREFIX);
+            // An element names its own identifier, so its other keys offer an import no choice.
+            let is_attribute = self.purpose == Purpose::Import
+                && (element_key.is_some() || INSTITUTION_NAME.is_match(name));
+            sample.field.is_none()
+                && !is_holder
+                && !only_repeats
+                && !is_attribute
+                && !UNREPORTED_NAME.is_match(element_key.unwrap_or(name))
         })
     }
 
@@ -195,13 +205,21 @@ impl ColumnCheck<'_> {
             (self.list_read_columns()).any(|(.., sample)| !sample.is_constant());
         let competing_fields = self.list_competing_fields();
         for (name, sample) in self.list_ignored_columns(has_several_values) {
-            // A mapping of its field has replaced it.
-            if !name.contains('.') && Field::from_name(name).is_some() {
+            let is_screening = self.purpose == Purpose::Screening;
+            // A mapping of its field has replaced it, which is a choice only in an import.
+            if !is_screening && !name.contains('.') && Field::from_name(name).is_some() {
                 continue;
             }
+            if is_screening {
+                check_key_names(name)?;
+            }
             let competing_field = (competing_fields.iter().copied())
+                // `type` and `value` are a choice, except beside the other party of a payment.
+                .filter(|field| is_screening || is_account(*field) || is_suspect_name(name))
                 .find(|field| self.has_values_of(*field, name, sample));
-            let detected_field = self.detect_column_field(name, sample);
+            let detected_field = self.detect_column_field(name, sample).or_else(|| {
+                is_screening.then(|| detect_field_by_layout(name, sample, self.country))?
+            });
             let field = match competing_field {
                 // A bank's own account number has no bank code.
                 Some(field) if is_account(field) && !COUNTERPARTY_NAME.is_match(name) => {
@@ -232,15 +250,10 @@ impl ColumnCheck<'_> {
         let mut fields = Vec::new();
         for (name, field, _) in self.list_read_columns() {
             let is_chosen = self.is_mapped(name) && self.purpose == Purpose::Import;
-            // Mapping a field that has a column of its name is a choice between those.
-            let has_own_column = || {
-                (self.samples.iter())
-                    .any(|(name, _)| !name.contains('.') && Field::from_name(name) == Some(field))
-            };
             match field {
                 _ if is_chosen => {}
                 Field::Value => fields.extend(&value_fields),
-                _ if self.is_mapped(name) && !has_own_column() => fields.push(field),
+                _ if self.is_mapped(name) => fields.push(field),
                 _ => {}
             }
         }
@@ -284,17 +297,27 @@ impl ColumnCheck<'_> {
     /// Returns whether the ignored column `name`, which has the kind of `field`, needs an option.
     fn is_required(&self, name: &str, field: Field) -> bool {
         let is_same_kind = |other| other == field || is_account(other) && is_account(field);
-        let is_suspects =
-            |name: &str| COUNTERPARTY_NAME.is_match(name) || SUSPECT_NAME.is_match(name);
         // Beside a suspect's column, those with plain names may be the victim's.
         let reads_by_name = (self.list_read_columns())
             .all(|(name, field, _)| field != Field::Value && !self.is_mapped(name));
-        !self
-            .list_read_columns()
-            .any(|(_, other, _)| is_same_kind(other))
-            && (self.purpose == Purpose::Screening
-                || REGIONAL_NAME.is_match(name)
-                || is_suspects(name) && reads_by_name)
+        self.purpose == Purpose::Screening
+            || !(self.list_read_columns()).any(|(_, other, _)| is_same_kind(other))
+                && (REGIONAL_NAME.is_match(name) || is_suspect_name(name) && reads_by_name)
+    }
+}
+
+fn is_suspect_name(name: &str) -> bool {
+    COUNTERPARTY_NAME.is_match(name) || SUSPECT_NAME.is_match(name)
+}
+
+/// Rejects the JSON path `name` if one of its nested keys is an identifier, which no option can read.
+fn check_key_names(name: &str) -> Result<(), String> {
+    let is_email = |keys| normalize(IdentifierType::Email, keys, None).is_ok();
+    match name.split_once('.') {
+        Some((root, keys)) if contains_iban(keys) || is_email(keys) => Err(format!(
+            "the object {root:?} has identifiers as its keys, which are not read; make them values, or pass --column ignore={root:?}"
+        )),
+        _ => Ok(()),
     }
 }
 

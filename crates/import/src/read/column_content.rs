@@ -20,14 +20,18 @@ pub(super) static COUNTERPARTY_NAME: LazyLock<Regex> = LazyLock::new(|| {
         r"(?i)payee|b[eé]n[eé]fi|co(unter|ntr[aeo]).?part|recipient|creditor|destina|empf(ä|ae)nger|[gt]egen|mot(part|ta)|odbiorc|получател",
     )
 });
+/// The party that a report is about.
+pub(super) static SUSPECT_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(r"(?i)suspect|mule|fraudster|scammer|perpetrator|offender|t(ä|ae)ter|golpista")
+});
 pub(super) static BANK_CODE_NAME: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"(?i)sort.?code|routing|ifsc|bsb"));
+    LazyLock::new(|| compile_pattern(r"(?i)sort.?code|routing|ifsc|bsb|(\b|_)(aba|rtn)(\b|_)"));
 static PHONE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?i)phone|mobil|msisdn|caller|(\b|_)(t[eé]l|cell?($|[ _]n[ou]|ular)|gsm)|whatsapp|handy|portable|m[oó]vil",
     )
 });
-static DEVICE_NAME: LazyLock<Regex> = LazyLock::new(|| {
+pub(super) static DEVICE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?i)device|finger|imei|udid|idf[av]|android|handset|hardware|visitor|ger(ä|ae)t|appareil|empreinte|dispositivo|huella|apparaat",
     )
@@ -37,7 +41,8 @@ pub(super) static ATTRIBUTE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?ix)(modell?|type?|name|version|build|agent|(\b|_|device)os|browser|screen|resolution|locale|score
             |date|datum|dob|time(stamp|zone)?|period|opened|closed|seen|_at|(\b|_)ts
-            |balance|saldo|amount|currency|country|status|bic|(\b|_)(case|ref)|referen[cz]e?)$",
+            |balance|saldo|amount|currency|country|status|bic|(\b|_)(app|sdk|release|firmware)
+            |((\b|_)(case|ref)|referen[cz]e?)(.?(no\.?|nr|num(ber)?))?)$",
     )
 });
 
@@ -75,7 +80,13 @@ pub(super) fn contains_iban(text: &str) -> bool {
 pub(super) fn may_be_account_number(text: &str) -> bool {
     static NUMBER: LazyLock<Regex> =
         LazyLock::new(|| compile_pattern(r"^'?([0-9][-/. ]?){5,}[0-9]{3}$"));
-    NUMBER.is_match(text) && !DATE.is_match(text)
+    NUMBER.is_match(text) && !is_date(text)
+}
+
+/// A sort code and an account number, `12-34-56 98765432`, also match [`DATE`].
+pub(super) fn is_date(text: &str) -> bool {
+    let is_account_number = |tail: &str| tail.len() > 6 && tail.parse::<u64>().is_ok();
+    DATE.is_match(text) && !(text.split_once(' ')).is_some_and(|(_, tail)| is_account_number(tail))
 }
 
 pub(super) fn is_key_name(name: &str) -> bool {
@@ -92,7 +103,7 @@ pub(super) fn may_be_value_of(field: Field, name: &str, text: &str, country: Opt
 }
 
 /// Returns whether `text` satisfies `is_value`, or is a list whose elements all do.
-fn is_value_or_list(text: &str, is_value: impl Fn(&str) -> bool) -> bool {
+pub(super) fn is_value_or_list(text: &str, is_value: impl Fn(&str) -> bool) -> bool {
     let is_list = |separators: &[char]| {
         let is_padding = |c: char| c.is_whitespace() || "[]{}\"'".contains(c);
         let mut elements = (text
@@ -158,7 +169,7 @@ fn may_be_single_value_of(field: Field, name: &str, text: &str, country: Option<
     let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
     let is_number = digit_count >= 6
         && (text.bytes()).all(|byte| byte.is_ascii_digit() || b" -/+()'".contains(&byte))
-        && !DATE.is_match(text);
+        && !is_date(text);
     let has_separator = digit_count < text.len();
     match field {
         _ if is_account(field) => {
@@ -187,7 +198,7 @@ fn may_be_single_value_of(field: Field, name: &str, text: &str, country: Option<
                     && text
                         .bytes()
                         .all(|byte| byte.is_ascii_digit() || b". +".contains(&byte))
-                    && !DATE.is_match(text)
+                    && !is_date(text)
             };
             has_name(&PHONE_NAME) && (is_number || is_dotted_number() || is_valid(Phone))
                 || has_phone_layout

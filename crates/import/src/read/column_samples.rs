@@ -1,14 +1,23 @@
 //! Samples the values of each column over the whole file, so that no check depends on the order of the rows.
 
-use std::{cell::LazyCell, collections::BTreeMap};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use nilhaven_identifier::{
     IdentifierType, MAX_VALUE_BYTES, NormalizedIdentifier, is_missing_value, normalize,
 };
 
 use super::{
-    Field, ReadOptions, column_content::is_iban, columns::is_same_name, convert::RowValues,
-    identifiers::RowIdentifiers, split_reports::compute_hash,
+    Field, ReadOptions,
+    column_content::is_iban,
+    columns::is_same_name,
+    convert::RowValues,
+    identifiers::RowIdentifiers,
+    json_rows::ELEMENT_PREFIX,
+    role_labels::{is_victim_label, may_give_role},
+    split_reports::compute_hash,
 };
 
 /// The number of values by which a column is classified.
@@ -24,6 +33,8 @@ pub(super) struct ColumnSample {
     pub first_values: Vec<String>,
     /// The distinct values with the lowest hashes. A rare value is among them unless the others vary.
     distinct_values: BTreeMap<u64, String>,
+    /// The values that may give a role, in the rows that are not read as a victim's.
+    pub role_labels: BTreeSet<String>,
     /// Whether any value is an IBAN.
     pub has_iban: bool,
     /// Whether a value was left out.
@@ -70,6 +81,18 @@ impl ColumnSample {
         self.add_distinct_value(hash, text);
     }
 
+    fn add_role_label(&mut self, text: &str) {
+        // Free text that mentions a victim must not displace a label.
+        let label_count = self.role_labels.len();
+        if !self.role_labels.contains(text)
+            && may_give_role(text)
+            && (label_count < SAMPLE_VALUES
+                || label_count < 2 * SAMPLE_VALUES && is_victim_label(text))
+        {
+            self.role_labels.insert(text.to_owned());
+        }
+    }
+
     fn extend_hash_range(&mut self, hash: u64) {
         let (min, max) = self.hash_range.unwrap_or((hash, hash));
         self.hash_range = Some((min.min(hash), max.max(hash)));
@@ -99,6 +122,9 @@ impl ColumnSample {
         if let Some((min, max)) = later.hash_range {
             self.extend_hash_range(min);
             self.extend_hash_range(max);
+        }
+        for text in &later.role_labels {
+            self.add_role_label(text);
         }
         self.has_iban |= later.has_iban;
         self.has_repetitions |= later.has_repetitions;
@@ -130,7 +156,7 @@ impl ColumnSamples {
     /// Adds the name, the field and the text of each cell of one row. `map_row` returns what is read from it.
     pub fn add_row<'a>(
         &mut self,
-        cells: impl Iterator<Item = (&'a str, Option<Field>, &'a str)>,
+        cells: impl Iterator<Item = (&'a str, Option<Field>, &'a str)> + Clone,
         map_row: impl FnOnce() -> RowValues,
         options: &ReadOptions,
     ) {
@@ -148,6 +174,11 @@ impl ColumnSamples {
                 && (row.has_identifier_text(text)
                     || (identifiers.iter()).any(|own| is_spelling_of(own, text, country())))
         };
+        let is_victim_row = cells.clone().any(|(name, field, text)| {
+            field == Some(Field::Role)
+                && !name.starts_with(ELEMENT_PREFIX)
+                && text.trim().eq_ignore_ascii_case("victim")
+        });
         for (name, field, text) in cells {
             let text = text.trim();
             if let Some(sample) = self.get_or_insert(name, field)
@@ -155,6 +186,9 @@ impl ColumnSamples {
                 && !is_missing_value(text)
             {
                 sample.add_value(text, || is_repetition(text));
+                if field.is_none() && !is_victim_row {
+                    sample.add_role_label(text);
+                }
             }
         }
     }

@@ -7,6 +7,7 @@ use regex::Regex;
 
 use super::{
     DecimalSeparator, Field,
+    column_content::DEVICE_NAME,
     columns::is_same_name,
     csv_layout::CsvLayout,
     csv_records::Record,
@@ -16,6 +17,13 @@ use super::{
 static TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?i)^(grand |sub|eind)?(totaa?l[set]?|gesamt\pL*|summ[ae]|somm[ae]|razem|celkem|toplam|итого|всего|[合总總][计計]|합계)([ :].*)?$",
+    )
+});
+
+/// A column that refers to another device, and therefore has IDs of the same series.
+static RELATION_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?i)prev|prior|former|replac|predecess|success|supersed|parent|paired|vorg(ä|ae)nger|(|_)(old|new|last|original)(|_)",
     )
 });
 
@@ -199,6 +207,8 @@ impl CsvLayout {
                 && find_series(previous) == series
                 && get_ignored_id(index + 1).is_some_and(|next| find_series(next) != series)
                 && !is_mapped
+                && !DEVICE_NAME.is_match(&self.header[index - 1])
+                && !RELATION_NAME.is_match(&self.header[index - 1])
                 && !record.is_quoted(index)
                 && !record.is_quoted(index - 1)
         };

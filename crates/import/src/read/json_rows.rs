@@ -21,6 +21,8 @@ use super::{
 use crate::export::is_exported_line;
 
 pub(super) const IDENTIFIERS_KEY: &str = "identifiers";
+/// The start of the path of a key in an element of `identifiers`.
+pub(super) const ELEMENT_PREFIX: &str = "identifiers[].";
 /// Bounds the work for a line, whose text is parsed again at each depth.
 const MAX_NESTING_DEPTH: usize = 12;
 
@@ -158,8 +160,24 @@ impl ObjectMapper<'_> {
                 false => Ok(()),
             };
             let mut is_ignored = false;
-            let is_role = is_nested && is_role_entry(key, value.get(), self.options);
-            let field = resolve_column(key, mappings).or(is_role.then_some(Field::Role));
+            let name =
+                match is_nested && (self.survey.is_sampling || !self.options.columns.is_empty()) {
+                    true => Cow::Owned(format!("{ELEMENT_PREFIX}{key}")),
+                    false => Cow::Borrowed(&**key),
+                };
+            // An element's key is mapped by its path, and ignored by its path or its name.
+            let element_mapping = (self.options.columns.iter()).find(|mapping| {
+                is_nested
+                    && (is_same_name(&mapping.column, &name)
+                        || mapping.field.is_none() && is_same_name(&mapping.column, key))
+            });
+            let mapped_field = element_mapping.and_then(|mapping| mapping.field);
+            if mapped_field.is_some() {
+                self.survey.add_key(&name, false, false);
+            }
+            let is_role = is_nested && element_mapping.is_none() && is_role_entry(key, value.get());
+            let field = (mapped_field.or_else(|| resolve_column(key, mappings)))
+                .or(is_role.then_some(Field::Role));
             let is_container = value.get().starts_with(['{', '[']);
             let result = if !is_nested && is_same_name(key, IDENTIFIERS_KEY) {
                 check_first_occurrence().and(self.map_identifiers(value, &mut values))
@@ -178,19 +196,15 @@ impl ObjectMapper<'_> {
                 field.filter(|field| !is_nested || is_part_of_identifier(*field))
             {
                 fields.push(field);
-                let name = match is_nested && self.survey.is_sampling {
-                    true => Cow::Owned(format!("{IDENTIFIERS_KEY}[].{key}")),
-                    false => Cow::Borrowed(&**key),
-                };
                 check_first_occurrence().and(self.map_value(&name, Some(field), value, &mut values))
             } else if is_same_name(key, "state") && value.get() == r#""retracted""# {
                 Err("state: the report was retracted".to_owned())
             } else {
                 is_ignored = true;
-                match (is_nested, is_container) {
-                    (true, _) => Ok(()),
-                    (false, true) => self.map_container(key, value, &mut values, &mut fields),
-                    (false, false) => self.map_value(key, None, value, &mut values),
+                match (element_mapping, is_container) {
+                    (Some(_), _) => Ok(()),
+                    (None, true) => self.map_container(&name, value, &mut values, &mut fields),
+                    (None, false) => self.map_value(&name, None, value, &mut values),
                 }
             };
             self.survey.add_key(key, is_nested, is_ignored);
@@ -226,7 +240,8 @@ impl ObjectMapper<'_> {
         values: &mut RowValues,
     ) -> Result<(), String> {
         let text = value.get();
-        values.has_phone_key |= is_phone_key_type(name, text.trim_matches('"'));
+        let key = name.strip_prefix(ELEMENT_PREFIX).unwrap_or(name);
+        values.has_phone_key |= is_phone_key_type(key, text.trim_matches('"'));
         if self.survey.is_sampling {
             let text = serde_json::from_str(text).unwrap_or_else(|_| text.to_owned());
             self.sampled_cells.push((name.to_owned(), field, text));
@@ -257,7 +272,12 @@ impl ObjectMapper<'_> {
                 fields.extend(field);
                 self.survey.add_key(&name, false, field.is_none());
                 self.map_scalar(&name, field, value, values)?;
-            } else if !parents.any(is_mapped) {
+            } else if let Some(parent) = parents.rfind(|parent| is_mapped(parent)) {
+                if let Some(field) = resolve_column(parent, mappings) {
+                    self.survey.add_key(parent, false, false);
+                    return Err(format!("{field}: expected a string"));
+                }
+            } else {
                 self.map_scalar(&name, None, value, values)?;
             }
         }

@@ -4,6 +4,7 @@ mod amount;
 mod category;
 mod column_choice;
 mod column_content;
+mod column_layouts;
 mod column_samples;
 mod columns;
 mod convert;
@@ -24,6 +25,7 @@ mod neighbors;
 mod options;
 mod rejected_rows;
 mod report_id;
+mod role_labels;
 mod roles;
 mod split_reports;
 mod survey;
@@ -188,7 +190,8 @@ impl ReportReader {
         derived_ids.find_shared_ids(|| open_reader(|_| true))?;
         reader.derived_ids = Arc::new(derived_ids);
         let survey = survey.lock();
-        let inferred_mappings = survey.infer_mappings(&options);
+        let inferred_mappings =
+            (survey.infer_mappings(&options)).map_err(ImportError::InvalidMapping)?;
         if !inferred_mappings.is_empty() {
             options.columns.extend(inferred_mappings);
             return Self::open_input(input, options);

@@ -172,6 +172,109 @@ fn a_screening_ignores_no_kind_of_identifier_unasked() {
 }
 
 #[test]
+fn a_mapping_hides_no_other_column_from_a_screening() {
+    let content = format!(
+        "iban,payee_iban,saved_iban\n{OWN_IBAN},{},{MULE_IBAN}\n",
+        format_iban(1)
+    );
+    let columns = ["iban=payee_iban", "iban=iban", "ignore=saved_iban"];
+    assert!(check_screening(&content, &columns[..2]).contains("\"saved_iban\""));
+    assert_eq!(check_screening(&content, &columns), "");
+    for (field, values) in [
+        ("email", "a@example.org,b@example.org"),
+        ("device", "d-1,d-2"),
+    ] {
+        let (content, mapping) = (format!("{field},home\n{values}\n"), format!("{field}=home"));
+        assert!(check_screening(&content, &[&mapping]).contains(&format!("ignore={field:?}")));
+        assert_eq!(read_values(&content, create_options(&[&mapping])).len(), 1);
+    }
+}
+
+#[test]
+fn a_screening_recognizes_an_identifier_by_its_layout() {
+    for (name, values, field) in [
+        ("other", "06 12 34 56 78", "phone"),
+        ("contact_number", "0612345678", "phone"),
+        ("payment_method", "4111 1111 1111 1111", "card"),
+        (
+            "instrument",
+            "4111111111111111|5555555555554444|378282246310005",
+            "card",
+        ),
+        ("mac_address", "00:1A:2B:3C:4D:5E", "device"),
+        ("bank_details", "12-34-56 98765432", "uk_account"),
+        ("bank_details", "021000021 48120937", "us_account"),
+        ("payee_account", "12345698765432", "uk_account"),
+        (
+            "payee_account,payee_aba",
+            "48120937,021000021",
+            "account_number",
+        ),
+        ("payee", &format!("Bo Lind {MULE_IBAN}"), "iban"),
+        ("to", "Bo Lind <b@example.org>", "email"),
+        ("pay_to", "bo.lind@okaxis", "upi"),
+    ] {
+        let rows = values.split('|').map(|value| format!("d-1,{value}\n"));
+        let content = format!("device,{name}\n{}", String::from_iter(rows));
+        let error = check_screening(&content, &[]);
+        assert!(
+            error.contains(&format!("--column {field}=")),
+            "{content}{error}"
+        );
+    }
+    let content = "email,balance,opened,zip,case,app,notes\n\
+        a@example.org,612 345 678,05.01.2024,75008,2024-000123,5.12.3.1,wrote to b@example.org\n";
+    assert_eq!(check_screening(content, &[]), "");
+}
+
+#[test]
+fn a_screening_checks_nested_keys() {
+    let element =
+        format!(r#"{{"identifiers":[{{"type":"device","value":"d-1","payout":"{MULE_IBAN}"}}]}}"#);
+    assert!(check_screening(&element, &[]).contains("--column iban=\"identifiers[].payout\""));
+    for mapping in ["iban=identifiers[].payout", "ignore=identifiers[].payout"] {
+        assert_eq!(check_screening(&element, &[mapping]), "");
+    }
+    assert_eq!(read_values(&element, create_options(&[])), ["d-1"]);
+    let options = create_options(&["iban=identifiers[].payout"]);
+    assert_eq!(read_values(&element, options), [MULE_IBAN, "d-1"]);
+
+    let keys = format!(r#"{{"device":"d-1","payees":{{"{MULE_IBAN}":"Bo"}}}}"#);
+    assert!(check_screening(&keys, &[]).contains("identifiers as its keys"));
+    assert_eq!(check_screening(&keys, &["ignore=payees"]), "");
+}
+
+#[test]
+fn an_object_at_a_mapped_path_is_invalid() {
+    let content = format!(r#"{{"device":"d-1","payee":{{"iban":{{"value":"{MULE_IBAN}"}}}}}}"#);
+    let mut reader = open_reader(content, create_options(&["iban=payee.iban"])).unwrap();
+    let rejections = reader.next().unwrap().unwrap().err().unwrap();
+    assert!(rejections[0].cause.starts_with("iban: expected a string"));
+}
+
+#[test]
+fn an_import_needs_no_option_for_attributes_of_a_case() {
+    for (identifier, name, value) in [
+        ("email,a@example.org", "owner", "ann@bank.example"),
+        ("email,a@example.org", "source_email", "ann@bank.example"),
+        ("phone,+33123456789", "customer_number", "0612345678"),
+        ("ip,198.51.100.1", "app", "5.12.3.1"),
+        (
+            &format!("iban,{MULE_IBAN}"),
+            "beneficiary_ref_no",
+            "4812093755",
+        ),
+    ] {
+        let content = format!("type,value,country,{name}\n{identifier},FR,{value}\n");
+        assert_eq!(read_values(&content, create_options(&[])).len(), 1);
+    }
+    let content = format!("iban,beneficiary_bank_lei\n{MULE_IBAN},5493001KJTIIGC8Y1R12\n");
+    assert_lines(&content, &[MULE_IBAN], &[], &[]);
+    let content = "type,value,payee\nemail,a@example.org,b@example.org\n";
+    assert_refusal(content, &[], "--column ignore=\"payee\"");
+}
+
+#[test]
 fn a_mapped_key_is_read_at_any_depth() {
     let content = format!(
         r#"{{"iban":"{OWN_IBAN}","payee":{{"iban":"{MULE_IBAN}"}},"emails":["a@example.org","b@example.org"]}}"#

@@ -2,6 +2,7 @@
 
 mod ignored_columns;
 mod mappings;
+mod roles;
 
 use std::fs;
 
@@ -976,12 +977,13 @@ fn a_shift_of_every_row_makes_no_other_text_the_device() {
     assert_lines(content, &[], &[2, 3], &[]);
 }
 
-/// A shift of every row by an unquoted delimiter gives the same bytes, so an option must confirm it.
+/// A shift of every row by an unquoted delimiter gives the same cells, so the header decides.
 #[test]
 fn a_device_may_resemble_the_id_in_the_previous_column() {
     let content = "replaces,device,note\nc-1,c-2,d-1\nc-3,c-4,d-2\n";
-    let values = mappings::read_values(content, create_options(&["device=device"]));
-    assert_eq!(values, ["c-2", "c-4"]);
+    assert_lines(content, &["c-2", "c-4"], &[], &[]);
+    let content = "report_id,previous_device,device,customer\n1,dev-100,dev-200,C-0\n";
+    assert_lines(content, &["dev-200"], &[], &[]);
     assert_lines("replaces,device,note\nd-1,d-2,lost\n", &["d-2"], &[], &[]);
 }
 
