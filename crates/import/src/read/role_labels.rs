@@ -18,11 +18,12 @@ static VICTIM_TERM: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 /// The sender of a payment, who is a victim only where the value is known to be a role.
-static PAYER_TERM: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i)payer|debtor"));
+static PAYER_TERM: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"(?i:(\b|_)(payer|debtor))|\p{Ll}(Payer|Debtor)"));
 /// A word that does not change the role that a label gives.
 static QUALIFIER: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)^(is|was|a|the|of|s|flag|ind|indicator|marker|yn|y|n|account|acct|party|side|owned|holder|customer|fraud|scam|money|confirmed|ultimate|first|second|third)$",
+        r"(?i)^(is|was|a|the|of|s|flag|ind|indicator|marker|yn|y|n|account|acct|party|side|owned|holder|customer|fraud|scam|money|confirmed|ultimate|first|second|third|belongs|to|own|row|record|identifier|iban|card|phone|email|address|device|ip)$",
     )
 });
 static WORD: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\p{Lu}?\p{Ll}+|\pL+"));
@@ -51,6 +52,17 @@ pub(super) fn is_victim_label(text: &str) -> bool {
     has_only_term(text, |word| VICTIM_TERM.is_match(word))
 }
 
+/// Accepts `romance victim`, but not `victim paid twice`.
+pub(super) fn ends_with_victim(text: &str) -> bool {
+    let words = WORD.find_iter(text).map(|word| word.as_str());
+    (words.filter(|word| !QUALIFIER.is_match(word)).last()).is_some_and(mentions_victim)
+}
+
+/// Accepts the initial that abbreviates `victim` in a column of roles.
+pub(super) fn is_victim_code(text: &str) -> bool {
+    text.eq_ignore_ascii_case("v")
+}
+
 pub(super) fn is_payer_label(text: &str) -> bool {
     has_only_term(text, |word| PAYER_TERM.is_match(word))
 }
@@ -74,5 +86,8 @@ pub(super) fn is_false(text: &str) -> bool {
 /// Returns whether `text` is a value that can give a role, alone or under its column's name.
 pub(super) fn may_give_role(text: &str) -> bool {
     text.len() <= MAX_LABEL_BYTES
-        && (is_true(text) || is_false(text) || mentions_victim(text) && !text.contains('@'))
+        && (is_true(text)
+            || is_false(text)
+            || is_victim_code(text)
+            || mentions_victim(text) && !text.contains('@'))
 }

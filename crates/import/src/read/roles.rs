@@ -6,12 +6,14 @@ use regex::Regex;
 
 use super::{
     ColumnMapping, Field, ReadOptions,
+    column_content::SUSPECT_NAME,
     column_samples::{ColumnSample, ColumnSamples},
     columns::is_same_name,
     device_format::compile_pattern,
     json_rows::ELEMENT_PREFIX,
     role_labels::{
-        is_false, is_payer_label, is_suspect_label, is_true, is_victim_label, mentions_victim,
+        ends_with_victim, is_false, is_payer_label, is_suspect_label, is_true, is_victim_code,
+        is_victim_label, mentions_victim,
     },
     survey::Survey,
 };
@@ -20,13 +22,13 @@ const ROLE_KEY: &str = "role";
 
 static ROLE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)(\b|_|party|customer|subject|account|holder|entity|person|identifier)(r[oô]le?s?|rolle|papel|ruolo)(\b|_)|^(party|subject)(.?type)?$",
+        r"(?i)(\b|_|party|customer|subject|account|holder|entity|person|identifier)(r[oô]le?s?|rolle|papel|ruolo)(\b|_)|^(party|subject)(.?type)?$|victim.*suspect|suspect.*victim",
     )
 });
 /// A column about the case, such as its origin, in which `victim` says nothing about the row's identifiers.
 static CASE_ATTRIBUTE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)source|origin|channel|report(er|ed|ing)|inform|notif|detect|referr|contact|refund|reimburs|liab|bearer|loss|evidence|quelle|melde|(\b|_)(by|via|from)$",
+        r"(?i)source|origin|channel|report(er|ing|ed.?(by|via|to))|inform|notif|detect|referr|contact|refund|reimburs|liab|bearer|loss|evidence|quelle|melde|(\b|_)(by|via|from)$",
     )
 });
 /// A JSON object whose keys describe the whole row.
@@ -54,9 +56,14 @@ fn marks_victims(name: &str, sample: &ColumnSample) -> bool {
     } else if is_suspect_label(name) && name.to_lowercase().contains("suspect") {
         has_label(is_false) && !is_count() || has_label(mentions_victim)
     } else if CASE_ATTRIBUTE_NAME.is_match(name) {
-        false
-    } else if ROLE_NAME.is_match(name) || values.any(|text| is_suspect_label(text)) {
-        has_label(mentions_victim)
+        // A payee can be the source of a case, but a suspect cannot.
+        has_label(is_victim_label)
+            && values.any(|text| is_suspect_label(text) && SUSPECT_NAME.is_match(text))
+    } else if ROLE_NAME.is_match(name) {
+        has_label(mentions_victim) || has_label(is_victim_code)
+    } else if values.any(|text| is_suspect_label(text)) {
+        has_label(ends_with_victim)
+            || has_label(|text| mentions_victim(text) && SUSPECT_NAME.is_match(text))
     } else {
         has_label(is_victim_label)
     }

@@ -44,6 +44,12 @@ fn any_label_of_a_victim_stops_an_import() {
         ("isVictim", "false", "true"),
         ("is.victim", "FALSE", "TRUE"),
         ("Acct. role", "mule", "victim"),
+        ("belongs_to_victim", "N", "Y"),
+        ("victim_or_suspect", "S", "V"),
+        ("contact_role", "suspect", "victim"),
+        ("reported_party", "other", "victim"),
+        ("kind", "mule", "romance victim"),
+        ("kind", "suspect", "non_suspect"),
         ("is_suspect", "true", "false"),
     ] {
         let rows = format!("d-1,{suspect}\n").repeat(500);
@@ -86,6 +92,9 @@ fn a_column_about_a_cases_victim_marks_no_row() {
         ("source", ["victim", "police", "beneficiary_bank"]),
         ("victim", ["1", "1", "3"]),
         ("victim", ["Ann", "Bo", "Cy"]),
+        ("reporter_role", ["victim", "payee", "police"]),
+        ("description", ["mule", "victim paid twice", ""]),
+        ("taxpayer", ["Y", "N", "Y"]),
         ("victim_notified", ["Y", "N", "Y"]),
         ("notes", ["victim called", "", "mule account closed"]),
     ] {
