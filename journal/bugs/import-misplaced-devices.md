@@ -40,4 +40,5 @@ byte for byte, what a correct writer produces for one case, the device `c-2` and
 and the ignored column after it has another kind of ID. The test is `a_shift_of_every_row_makes_no_other_text_the_device`.
 
 The independent tester of files, a model, found that this rejected every row of `previous_device,device,customer`. The header now decides: the rule does not apply after a column that is named for a device
-or a relation, such as `replaces`. After any other name, a correct file with those cells needs `--device-pattern` or `--column device=NAME`. The test is `a_device_may_resemble_the_id_in_the_previous_column`.
+or a relation, such as `replaces`. After any other name, a correct file with those cells needs `--device-pattern` or `--column device=NAME`. The tests are `a_device_may_resemble_the_id_in_the_previous_column` and
+`known_issue_a_device_after_a_similar_id_under_an_unlisted_name_needs_an_option`.

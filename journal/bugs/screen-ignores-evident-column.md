@@ -12,3 +12,4 @@ a sort code with its account, an IBAN in another key of an element, and an objec
 **Cost.** A screening with `--column iban=Payee` also needs `--column ignore=IBAN`, or a second mapping. National numbers without separators, under a name that says nothing, stay undetectable.
 
 **Tests.** `a_mapping_hides_no_other_column_from_a_screening`, `a_screening_recognizes_an_identifier_by_its_layout`, `a_screening_checks_nested_keys`, `an_object_at_a_mapped_path_is_invalid`.
+The open case is `known_issue_an_ungrouped_number_under_an_unlisted_name_is_not_screened`.

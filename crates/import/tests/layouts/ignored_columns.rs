@@ -350,3 +350,25 @@ fn known_issue_one_address_among_many_names_in_an_ignored_column_is_not_noticed(
     let content = format!("email,payee\n{rows}a@example.org,mule@example.org\n");
     assert_ne!(check_screening(&content, &[]), "", "the address is ignored");
 }
+
+#[test]
+#[should_panic(expected = "the phone number is ignored")]
+fn known_issue_an_ungrouped_number_under_an_unlisted_name_is_not_screened() {
+    let content = "email,other\na@example.org,612345678\n";
+    assert_ne!(
+        check_screening(content, &[]),
+        "",
+        "the phone number is ignored"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a device like the ID before it")]
+fn known_issue_a_device_after_a_similar_id_under_an_unlisted_name_needs_an_option() {
+    assert_lines(
+        "twin,device,customer\ndev-100,dev-200,C-0\n",
+        &["dev-200"],
+        &[],
+        &[],
+    );
+}
