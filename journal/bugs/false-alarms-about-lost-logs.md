@@ -6,7 +6,7 @@
 
 | trigger | cause | fix | test |
 |---|---|---|---|
-| Volumes return to a former host. | The old marker's summary was compared with a log that had expired segments since. | Another binding discards the summary. | `log_that_has_expired_segments_on_another_host_is_not_altered_on_its_first` |
+| Volumes return to a former host. | The old marker's summary was compared with a log that had expired segments since. | Another binding reduces the summary to [lower bounds](old-copy-can-be-attested.md). | `log_that_has_expired_segments_on_another_host_is_not_altered_on_its_first` |
 | One disk fails 64 recoveries. | Its attempts displaced the last complete restart. | A full history drops incomplete ones first. | `recovery_that_keeps_failing_displaces_no_complete_restart` |
 | Nodes miss 13 restarts. | The history had dropped their last one. | That restricts only their own IDs, to existing values. | `nodes_that_have_missed_more_restarts_than_a_history_holds_find_no_loss` |
 | Nodes return after a loss, or with the record of an earlier founding. | They dated it by the newest run. | Restarts have ages, and a node adopts the result of a sibling that has served since. | `node_that_returns_after_a_loss_and_a_later_restart_expires_no_later_id`, `record_of_an_earlier_founding_suspects_no_id_that_a_sibling_has_served_since` |

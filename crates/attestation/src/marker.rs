@@ -72,7 +72,14 @@ pub struct Marker<T> {
 impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
     /// Opens the marker of `directory`, which the caller has locked. The caller must then compare
     /// the disk with the summary. Without `runtime_directory`, the marker ends with the process.
-    pub fn open(runtime_directory: Option<&Path>, directory: &Path) -> io::Result<Self> {
+    ///
+    /// If `directory` was last used without this marker, `keep_lower_bounds` must reduce the summary to what
+    /// any later use preserves. That tells a volume which returns from another machine from an old copy.
+    pub fn open(
+        runtime_directory: Option<&Path>,
+        directory: &Path,
+        keep_lower_bounds: fn(&mut T),
+    ) -> io::Result<Self> {
         let mut marker = Self {
             file: None,
             identity: Identity::new("", &fs::metadata(directory)?),
@@ -90,14 +97,19 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
             marker.file = Some((file, path));
         }
         let binding_path = directory.join(BINDING_FILE_NAME);
-        (marker.bind_directory(directory, &binding_path))
+        (marker.bind_directory(directory, &binding_path, keep_lower_bounds))
             .map_err(|error| add_path(&error, &binding_path))?;
         Ok(marker)
     }
 
     /// A volume may have been used on another machine, or without this marker, and then restored to
-    /// any state of that time. The marker says nothing about it then, as after a reboot.
-    fn bind_directory(&mut self, directory: &Path, binding_path: &Path) -> io::Result<()> {
+    /// any state of that time. It is ahead of the summary, yet not current.
+    fn bind_directory(
+        &mut self,
+        directory: &Path,
+        binding_path: &Path,
+        keep_lower_bounds: fn(&mut T),
+    ) -> io::Result<()> {
         let mut binding = blake3::Hasher::new();
         if let Some((file, _)) = &self.file {
             let identity = Identity::new(&self.identity.boot_id, &file.metadata()?);
@@ -108,7 +120,10 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
         match fs::read(binding_path) {
             Ok(previous) if previous == binding.as_bytes() => return Ok(()),
             Ok(_) => self.update(|state, summary| {
-                (*state, *summary) = (DiskState::Unverified, T::default());
+                if *state == DiskState::Intact {
+                    *state = DiskState::Unverified;
+                }
+                keep_lower_bounds(summary);
             })?,
             // Release 0.3.0 wrote no binding.
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
@@ -181,12 +196,12 @@ mod tests {
     use super::*;
 
     fn read_marker(runtime_directory: &Path, directory: &Path) -> (DiskState, u64) {
-        let marker = Marker::open(Some(runtime_directory), directory).unwrap();
+        let marker = Marker::open(Some(runtime_directory), directory, |_| {}).unwrap();
         (marker.get_state(), *marker.get_summary())
     }
 
     fn record_intact(runtime_directory: Option<&Path>, directory: &Path, value: u64) {
-        let mut marker = Marker::<u64>::open(runtime_directory, directory).unwrap();
+        let mut marker = Marker::<u64>::open(runtime_directory, directory, |_| {}).unwrap();
         marker
             .update(|state, summary| (*state, *summary) = (DiskState::Intact, value))
             .unwrap();
@@ -202,8 +217,26 @@ mod tests {
             record_intact(other, data, 9);
             // The first read binds the directory again, which must not attest the second.
             for _ in 0..2 {
-                assert_eq!(read_marker(first, data), (DiskState::Unverified, 0));
+                assert_eq!(read_marker(first, data), (DiskState::Unverified, 7));
             }
+        }
+    }
+
+    #[test]
+    fn another_binding_reduces_the_summary_once_and_keeps_an_altered_state() {
+        let [runtime, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let open_marker =
+            || Marker::<u64>::open(Some(runtime.path()), data.path(), |value| *value /= 2).unwrap();
+        open_marker()
+            .update(|state, summary| (*state, *summary) = (DiskState::Altered, 8))
+            .unwrap();
+        record_intact(None, data.path(), 9);
+        for _ in 0..2 {
+            let marker = open_marker();
+            assert_eq!(
+                (marker.get_state(), *marker.get_summary()),
+                (DiskState::Altered, 4)
+            );
         }
     }
 
@@ -223,7 +256,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (root, data) = (root.path(), root.path().join("data"));
         fs::create_dir(&data).unwrap();
-        let mut marker = Marker::<u64>::open(Some(root), &data).unwrap();
+        let mut marker = Marker::<u64>::open(Some(root), &data, |_| {}).unwrap();
         marker
             .update(|state, summary| (*state, *summary) = (DiskState::Intact, 7))
             .unwrap();

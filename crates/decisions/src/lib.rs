@@ -38,7 +38,9 @@ use crate::cache::ProposalCache;
 pub use crate::error::DecisionError;
 use crate::format::{Location, Record, encode_frame};
 use crate::log::{Log, QueuedRecord, Summary, get_first_live_bucket};
-use crate::marker::{LogMarker, find_former_recovery_epochs, find_undamaged_position, verify_log};
+use crate::marker::{
+    LogMarker, SyncedLog, find_former_recovery_epochs, find_undamaged_position, verify_log,
+};
 pub use crate::range_reader::DecisionReader;
 use crate::range_reader::read_bucket;
 use crate::writer::Writer;
@@ -126,7 +128,11 @@ impl DiskStore {
             directory: directory.to_owned(),
             min_free_bytes: options.min_free_bytes,
             skips_unreadable_blocks: options.skips_unreadable_blocks,
-            marker: Mutex::new(LogMarker::open(runtime_directory, directory)?),
+            marker: Mutex::new(LogMarker::open(
+                runtime_directory,
+                directory,
+                SyncedLog::keep_lower_bounds,
+            )?),
             state: Mutex::default(),
             work_available: Condvar::new(),
         });

@@ -22,7 +22,7 @@ pub(crate) struct SyncedLog {
     /// The wrapping sum of the segments' digests.
     pub digest: u64,
     pub manifest_version: u32,
-    /// The marks that were last written into a header in place, which changes no digest.
+    /// The highest synced marks. Writing them into a header in place changes no digest.
     pub marks: Marks,
     /// Only releases 0.5.0 and 0.6.0 write this. The metadata has it since.
     pub recovery_epochs: Option<RecoveryEpochs>,
@@ -32,6 +32,19 @@ pub(crate) struct SyncedLog {
     pub confirmed_epoch: Option<u32>,
     /// The part of `digest` that is expired and being removed, so that the log may lack it.
     pub expired_digest: u64,
+    /// The `end_offset` from before the log was used without this marker, until the log is verified.
+    pub former_end_offset: u64,
+}
+
+impl SyncedLog {
+    /// Keeps what holds even if segments have since expired on another machine.
+    pub fn keep_lower_bounds(&mut self) {
+        *self = Self {
+            marks: self.marks,
+            former_end_offset: self.end_offset.max(self.former_end_offset),
+            ..Self::default()
+        };
+    }
 }
 
 /// A valid header's term of its segment's digest. Each valid frame adds its length and checksum.
@@ -46,14 +59,16 @@ pub(crate) fn verify_log(marker: &mut LogMarker, loaded: &LoadedLog) -> io::Resu
         };
         let marks = loaded.summary.marks;
         let lacks_marks = marks.epoch < synced.marks.epoch || marks.watermark_ms < synced.marks.watermark_ms;
+        // A log with a later epoch may have been recovered onto an empty disk, and so have lower offsets.
+        let lacks_records = marks.epoch == synced.marks.epoch && loaded.next_offset < synced.former_end_offset;
         let lacks_metadata = loaded.metadata_files.generation < synced.metadata_generation;
         (synced.marks, synced.metadata_generation) = (marks, loaded.metadata_files.generation);
-        if is_altered || lacks_marks || lacks_metadata {
+        if is_altered || lacks_marks || lacks_records || lacks_metadata {
             tracing::warn!("the decision log lacks data that this node had synced; recovery restores it from peers");
             *state = DiskState::Altered;
         }
         (synced.end_offset, synced.digest) = (loaded.next_offset, loaded.integrity.digest);
-        synced.expired_digest = 0;
+        (synced.expired_digest, synced.former_end_offset) = (0, 0);
     })
 }
 

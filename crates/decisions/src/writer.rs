@@ -170,7 +170,10 @@ impl Writer {
             .write_all_at(&bytes, position)
             .and_then(|()| segment.file.sync_data())
             .map_err(DecisionError::with_path(&segment.path))?;
+        let mut total = self.synced.clone();
+        total.merge(summary);
         self.update_marker(|synced| {
+            synced.marks = total.marks;
             synced.end_offset = offset + byte_count as u64;
             synced.digest = synced.digest.wrapping_add(digest);
         })

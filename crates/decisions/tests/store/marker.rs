@@ -221,6 +221,54 @@ fn log_that_has_expired_segments_on_another_host_is_not_altered_on_its_first() {
 }
 
 #[test]
+fn copy_from_before_the_last_reboot_is_altered() {
+    for later_epoch in [1, 2] {
+        let mut machine = Machine::create();
+        let copy = Vec::from_iter(fs::read_dir(machine.data.path()).unwrap().map(|entry| {
+            let path = entry.unwrap().path();
+            (fs::read(&path).unwrap(), path)
+        }));
+        machine.runtime = tempdir().unwrap();
+        let mut disk = machine.open_store();
+        let marks = Marks {
+            epoch: later_epoch,
+            watermark_ms: 9000,
+        };
+        disk.store.write_marks(marks).unwrap();
+        disk.append_synced(&create_proposal(1, [create_key(30_000, 0)]));
+        drop(disk);
+        for _ in 0..2 {
+            for path in machine.list_segments() {
+                fs::remove_file(path).unwrap();
+            }
+            for (contents, path) in &copy {
+                fs::write(path, contents).unwrap();
+            }
+            assert_eq!(machine.read_state(), DiskState::Altered, "{later_epoch}");
+        }
+    }
+}
+
+#[test]
+fn log_that_was_recovered_onto_an_empty_disk_on_another_host_is_not_altered_on_its_first() {
+    let mut machine = Machine::create();
+    let first_runtime = std::mem::replace(&mut machine.runtime, tempdir().unwrap());
+    for path in machine.list_segments() {
+        fs::remove_file(path).unwrap();
+    }
+    let mut disk = machine.open_store();
+    let marks = Marks {
+        epoch: 2,
+        watermark_ms: 18_000,
+    };
+    disk.store.write_marks(marks).unwrap();
+    disk.append_synced(&create_proposal(2, [create_key(30_000, 0)]));
+    drop(disk);
+    machine.runtime = first_runtime;
+    assert_eq!(machine.read_state(), DiskState::Unverified);
+}
+
+#[test]
 fn log_stays_intact_if_the_deletion_of_a_segment_is_interrupted() {
     for was_deleted in [false, true] {
         let machine = Machine::create();
@@ -253,7 +301,7 @@ fn marker_of_release_0_6_0_supplies_the_recovery_epochs_while_it_is_intact() {
 
     for state in [DiskState::Intact, DiskState::Unverified] {
         let machine = Machine::create();
-        Marker::<FormerSummary>::open(Some(machine.runtime.path()), machine.data.path())
+        Marker::<FormerSummary>::open(Some(machine.runtime.path()), machine.data.path(), |_| {})
             .unwrap()
             .update(|recorded_state, summary| {
                 (*recorded_state, summary.4) = (state, Some([0, 1, 2, 0, 0, 0, 0, 0, 0]));

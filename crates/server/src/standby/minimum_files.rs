@@ -76,6 +76,11 @@ impl MinimumFiles {
         Some(self.opened_digests.iter().max()?.1)
     }
 
+    /// Returns how many times the contents have been replaced.
+    pub fn get_write_count(&self) -> u64 {
+        self.next_generation
+    }
+
     /// Returns whether either file had `digest` when it was opened.
     pub fn has_digest(&self, digest: FileDigest) -> bool {
         self.opened_digests.iter().any(|opened| opened.1 == digest)

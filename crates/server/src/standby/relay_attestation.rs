@@ -9,12 +9,20 @@ use std::path::Path;
 use nilhaven_attestation::{AttestationError, DiskState, Marker, RecoveryWait};
 use nilhaven_protocol::aggregator::AcceptorState;
 use nilhaven_publishing::{DiskEvidence, Readiness};
+use serde::{Deserialize, Serialize};
 
 use super::minimum_files::{FileDigest, MinimumFiles};
 
+/// The last file that was synced.
+#[derive(Default, Serialize, Deserialize)]
+struct SyncedFile {
+    digest: Option<FileDigest>,
+    /// See [`MinimumFiles::get_write_count`]. A marker of release 0.6.0 has its zero padding here.
+    write_count: u64,
+}
+
 pub struct RelayAttestation {
-    /// Its summary identifies the last file that was synced.
-    marker: Marker<Option<FileDigest>>,
+    marker: Marker<SyncedFile>,
     incarnation: u64,
     was_disk_empty: bool,
     is_attested_by_operator: bool,
@@ -31,14 +39,18 @@ impl RelayAttestation {
         directory: &Path,
         files: &MinimumFiles,
     ) -> io::Result<Self> {
-        let mut marker = Marker::open(runtime_directory, directory)?;
+        let keep_lower_bounds = |synced: &mut SyncedFile| synced.digest = None;
+        let mut marker = Marker::open(runtime_directory, directory, keep_lower_bounds)?;
         let newest = files.get_newest_digest();
-        marker.update(|state, synced: &mut Option<FileDigest>| {
+        marker.update(|state, synced| {
             // A process that ended between a sync and its record left the recorded file too.
-            if newest.is_none() || synced.is_some_and(|digest| !files.has_digest(digest)) {
+            let lacks_file = synced
+                .digest
+                .is_some_and(|digest| !files.has_digest(digest));
+            if newest.is_none() || lacks_file || files.get_write_count() < synced.write_count {
                 *state = DiskState::Altered;
             }
-            *synced = newest;
+            (synced.digest, synced.write_count) = (newest, files.get_write_count());
         })?;
         Ok(Self {
             marker,
@@ -53,7 +65,10 @@ impl RelayAttestation {
 
     /// Must succeed before any confirmation of the sync that wrote `digest` is sent.
     pub fn record_sync(&mut self, digest: FileDigest) -> io::Result<()> {
-        self.marker.update(|_, synced| *synced = Some(digest))
+        self.marker.update(|_, synced| {
+            synced.digest = Some(digest);
+            synced.write_count += 1;
+        })
     }
 
     fn is_recovered(&self) -> bool {
@@ -174,6 +189,30 @@ mod tests {
         assert!(is_attested(root, true));
         assert!(!is_attested(root, false));
         assert!(!is_attested(root, true));
+    }
+
+    #[test]
+    fn operator_can_attest_a_disk_from_another_host_unless_it_is_an_old_copy() {
+        for is_old_copy in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let (root, directory) = (root.path(), root.path().join("data"));
+            let paths = ["minimums-0", "minimums-1"].map(|name| directory.join(name));
+            run_relay(root, Readiness::Ready);
+            let copy = paths.clone().map(|path| fs::read(path).unwrap());
+            run_relay(root, Readiness::Ready);
+            let mut files = MinimumFiles::open(&directory).unwrap().0;
+            RelayAttestation::open(None, &directory, &files).unwrap();
+            for _ in 0..2 {
+                files.write_contents(b"on another host").unwrap();
+            }
+            for (path, contents) in paths.iter().zip(copy).filter(|_| is_old_copy) {
+                fs::write(path, contents).unwrap();
+            }
+            let mut attestation = start_relay(root, true).1;
+            assert!(!attestation.get_evidence().is_attested);
+            attestation.accept_attestation();
+            assert_eq!(attestation.get_evidence().is_attested, !is_old_copy);
+        }
     }
 
     #[test]

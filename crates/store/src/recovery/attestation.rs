@@ -44,8 +44,14 @@ impl Attestor {
         runtime_directory: Option<&Path>,
         data_directory: &Path,
     ) -> io::Result<Self> {
+        // The vote and the last log ID rise on any machine.
+        let keep_lower_bounds = |synced: &mut SyncedLog| synced.has_verified_history = false;
         Ok(Self {
-            marker: Mutex::new(Marker::open(runtime_directory, data_directory)?),
+            marker: Mutex::new(Marker::open(
+                runtime_directory,
+                data_directory,
+                keep_lower_bounds,
+            )?),
             incarnation: Mutex::default(),
         })
     }
