@@ -40,13 +40,20 @@ fn old_reports_stop_counting_live_and_covered_and_count_again_without_the_maximu
     assert_eq!(verdict["may_use_former_report_age"], true);
 
     operators.change_manifest(&cluster, "--allow-former-report-age false", &[], &nodes);
-    // Without m02 and its cohort, m00 has fewer than k members.
-    wait_until("a refusal for lack of m02", || {
-        let answer = cluster.query_once("m00-0", &build_query(&["mule"])).json;
-        (answer["cause"] == "too_few_responders")
-            .then_some(())
-            .ok_or(answer)
-    });
+    // Without the cohort of m02 and m03, only queries of the next cohort reach k, and no report counts.
+    // One verdict would not suffice, since a busy machine can make any cover miss any one query.
+    for _ in 0..20 {
+        let answer = wait_until("a verdict under the new version", || {
+            let answer = cluster.query_once("m04-0", &build_query(&["mule"])).json;
+            match answer["verdict"].is_string() && answer["may_use_former_report_age"].is_null() {
+                true => Ok(answer),
+                false => Err(answer),
+            }
+        });
+        assert_eq!(answer["complete"], false, "{answer}");
+        assert_eq!(answer["members_counted"], 4, "{answer}");
+        assert_eq!(answer["identifiers"][0]["flagged_by"], 0, "{answer}");
+    }
     cluster.restart_member("m02");
     cluster.wait_for_flags("m00-0", "mule", 6, 1);
     wait_until("a verdict of the current maximum alone", || {
