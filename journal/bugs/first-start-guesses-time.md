@@ -13,7 +13,7 @@ Until then its time is unknown, and `store.clock_error` names the cause. `confir
 **A first version was wrong.** A lone founder now took no time while it waited, so if the clocks jumped before the second member started, both trusted them. `first_start_with_clocks_ahead` failed.
 A waiting node therefore reports its first reading as a provisional time. Aggregators answer with the median of those only if no member has an observed time.
 
-**Cost.** While fewer than k members of a new consortium run, they cannot tell the time. They have no verdicts then anyway.
+**Cost.** While fewer than k members of a new consortium run, they cannot tell the time. They have no verdicts then anyway, and [judge credentials by the provisional time](founder-rejects-expiring-credentials.md).
 
 **What remains.** At a [founding](clocks-ahead-at-first-start.md) no node has other evidence. k newcomers that start while every older member is down look the same.
 

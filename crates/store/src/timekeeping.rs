@@ -57,6 +57,8 @@ pub(crate) struct ExpiryCheck {
     time_offset_ms: AtomicI64,
     /// The earliest and the latest possible Unix time, minus the boot time. `None` before the first reading.
     possible_offsets_ms: RwLock<Option<[i64; 2]>>,
+    /// The same for the argument of [`Store::set_provisional_time_range`].
+    provisional_offsets_ms: RwLock<Option<[i64; 2]>>,
 }
 
 impl ExpiryCheck {
@@ -148,20 +150,24 @@ impl Store {
         earliest_ms..=latest_ms
     }
 
-    /// Returns the times that the present may have, as of the last reading of the time sources.
+    /// Replaces the result of [`Self::get_time_range`] while `range_ms` is set. No report's state or level depends on it.
+    pub fn set_provisional_time_range(&self, range_ms: Option<RangeInclusive<u64>>) {
+        let boot_time_ms = get_boot_time_ms();
+        let compute_offset = |unix_ms: u64| unix_ms.wrapping_sub(boot_time_ms) as i64;
+        *self.inner.node.expiry_check.provisional_offsets_ms.write() =
+            range_ms.map(|range_ms| [*range_ms.start(), *range_ms.end()].map(compute_offset));
+    }
+
+    /// Returns the times by which credentials and approvals expire, as of the last reading of the time sources.
     pub fn get_time_range(&self) -> TimeRange {
-        let offsets_ms = *self.inner.node.expiry_check.possible_offsets_ms.read();
-        offsets_ms.map_or(TimeRange::UNKNOWN, |offsets_ms| {
-            let boot_time_ms = get_boot_time_ms();
-            let [earliest_ms, latest_ms] =
-                offsets_ms.map(|offset_ms| offset_ms.saturating_add_unsigned(boot_time_ms));
-            TimeRange::between(earliest_ms, latest_ms)
-        })
+        let check = &self.inner.node.expiry_check;
+        let provisional_offsets_ms = *check.provisional_offsets_ms.read();
+        convert_offsets(provisional_offsets_ms.or_else(|| *check.possible_offsets_ms.read()))
     }
 
     /// Returns the UTC day, or `None` while the times that the present may have span several.
     pub fn get_unix_day(&self) -> Option<u32> {
-        let range = self.get_time_range();
+        let range = convert_offsets(*self.inner.node.expiry_check.possible_offsets_ms.read());
         let [first_day, last_day] =
             [range.earliest_ms, range.latest_ms].map(|time_ms| time_ms.div_euclid(DAY_MS));
         (u32::try_from(first_day).ok()).filter(|_| first_day == last_day)
@@ -213,6 +219,15 @@ impl Store {
             sleep(TIME_POLL_INTERVAL).await;
         }
     }
+}
+
+fn convert_offsets(offsets_ms: Option<[i64; 2]>) -> TimeRange {
+    offsets_ms.map_or(TimeRange::UNKNOWN, |offsets_ms| {
+        let boot_time_ms = get_boot_time_ms();
+        let [earliest_ms, latest_ms] =
+            offsets_ms.map(|offset_ms| offset_ms.saturating_add_unsigned(boot_time_ms));
+        TimeRange::between(earliest_ms, latest_ms)
+    })
 }
 
 fn select_batch_time(batch_unix_ms: u64, own_ms: u64) -> u64 {

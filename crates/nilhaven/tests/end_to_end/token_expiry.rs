@@ -5,7 +5,8 @@ use nilhaven_client::{Client, ClientConfig};
 use serde_json::json;
 
 use crate::harness::{
-    RECOVERY_TOKEN, TestCluster, TestDirectory, build_command, build_query, wait_until,
+    RECOVERY_TOKEN, TestCluster, TestDirectory, build_command, build_query, build_report,
+    wait_until,
 };
 use crate::member_clocks::{restart_with_clock_error, start_with_clock_error};
 
@@ -42,6 +43,35 @@ fn wait_for_status_code(cluster: &TestCluster, token: &str, expected: u16) {
         let status = get_status_code(cluster, token);
         (status == expected).then_some(()).ok_or(status)
     });
+}
+
+#[test]
+fn only_running_founder_takes_a_save_and_a_confirmation_with_a_token_that_expires() {
+    let cluster = TestCluster::start_selected(
+        |spec| spec.nodes_per_member = 1,
+        |name| name == NODE || AGGREGATORS.contains(&name),
+    );
+    let config = cluster.file.get_api_token(NODE).unwrap();
+    let arguments = [
+        "token",
+        "create",
+        "founder",
+        "--scope=admin",
+        "--scope=report",
+        "--expires-in=1d",
+    ];
+    let token = run_command(&cluster, config, &arguments);
+    let report = build_report("case-1", &["mule"]).to_string();
+    wait_until("a saved report", || {
+        let response = cluster.send_with_token(NODE, &token, "POST", "/v1/reports", &report);
+        (response.status < 300).then_some(()).ok_or(response)
+    });
+    let status = cluster.send(NODE, "GET", "/v1/status", "").text;
+    assert!(
+        status.contains("awaits more of the other members"),
+        "{status}"
+    );
+    run_command(&cluster, &token, &["confirm-time"]);
 }
 
 #[test]

@@ -31,6 +31,8 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(12);
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The shortest interval while the node has no usable observation. It grows with the node's age.
 const STARTUP_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a first start waits for the members' time before credentials are judged by the wall clocks.
+const MEMBERS_TIME_TIMEOUT_MS: u64 = 2_000;
 
 /// `time` as of `boot_time_ms` on `CLOCK_BOOTTIME`, which outlives the process.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -118,7 +120,7 @@ struct TimeEvidence {
 #[derive(Default)]
 struct State {
     observation: Option<Observation>,
-    /// The first reading of wall clocks that agree. Nothing expires by it.
+    /// The first reading of wall clocks that agree. No report expires by it.
     provisional_observation: Option<Observation>,
     aggregator_starts: AggregatorStarts,
     /// Whether the observation has a gap from release 0.4.0, which recorded nothing that can close it.
@@ -141,6 +143,21 @@ impl State {
             Some(last) => self.has_asked_siblings || !last.time.has_gap,
             None => self.has_asked_siblings && self.do_members_agree && !self.is_file_unreadable,
         }
+    }
+
+    /// Returns the times by which credentials are judged while a first start awaits other members, none of which
+    /// has a time. Nothing contradicts the wall clocks then, and `confirm-time` itself needs a credential.
+    fn find_provisional_times(
+        &self,
+        clocks: Option<WallClocks>,
+        members_ms: Option<u64>,
+    ) -> Option<RangeInclusive<u64>> {
+        let time = self.provisional_observation?.advance_to_present().time;
+        let (provisional_ms, agreed_ms) = (time.get_unix_ms(), clocks?.agreed_ms);
+        let is_first_start =
+            self.observation.is_none() && !self.is_file_unreadable && self.has_asked_siblings;
+        (is_first_start && members_ms.is_none() && time.elapsed_ms >= MEMBERS_TIME_TIMEOUT_MS)
+            .then(|| provisional_ms.min(agreed_ms)..=provisional_ms.max(agreed_ms))
     }
 
     /// Release 0.4.0 followed the wall clocks after a gap, and the store's expiry already has their
@@ -223,6 +240,7 @@ impl AgreedClock {
         let reader = Arc::clone(&clock);
         (clock.store).set_time_range_source(Arc::new(move || {
             (reader.store).set_leader_clock_offset(reader.read_sibling_offset_ms());
+            (reader.store).set_provisional_time_range(reader.read_provisional_times());
             let (earliest_ms, latest_ms) = reader.read_possible_times()?.into_inner();
             let convert_time = |time_ms| i64::try_from(time_ms).unwrap_or(i64::MAX);
             Some(convert_time(earliest_ms)..=convert_time(latest_ms))
@@ -417,6 +435,15 @@ impl AgreedClock {
         }
     }
 
+    fn read_provisional_times(&self) -> Option<RangeInclusive<u64>> {
+        if self.state.lock().observation.is_some() {
+            return None;
+        }
+        let clocks = self.read_wall_clocks();
+        let members_ms = (self.driver.lock_node()).compute_members_time(read_clocks().monotonic);
+        self.state.lock().find_provisional_times(clocks, members_ms)
+    }
+
     /// Returns the time by which reports expire and its sources, or `None` if it is unknown.
     fn read_times(&self) -> Option<(u64, WallClocks, Option<ObservedTime>)> {
         let clocks = self.read_wall_clocks()?;
@@ -599,6 +626,48 @@ mod tests {
             let time = state.get_observed_time().unwrap();
             let hours = (time.get_unix_ms() - NOW_MS) / HOUR_MS;
             assert_eq!((hours, time.has_gap), expected);
+        }
+    }
+
+    #[test]
+    fn provisional_time_judges_credentials_only_while_no_other_source_has_a_time() {
+        const NOW_MS: u64 = 1_900_000_000_000;
+        let observation = Some(Observation::new(ObservedTime {
+            elapsed_ms: MEMBERS_TIME_TIMEOUT_MS,
+            ..ObservedTime::new(NOW_MS, 0)
+        }));
+        let create_state = || State {
+            provisional_observation: observation,
+            has_asked_siblings: true,
+            ..State::default()
+        };
+        let agreed_ms = NOW_MS - 86_400_000;
+        let clocks = Some(WallClocks {
+            agreed_ms,
+            local_ms: agreed_ms,
+        });
+        let times = create_state().find_provisional_times(clocks, None).unwrap();
+        assert!(times.contains(&agreed_ms) && times.contains(&NOW_MS));
+        assert_eq!(create_state().find_provisional_times(None, None), None);
+        assert_eq!(
+            create_state().find_provisional_times(clocks, Some(NOW_MS)),
+            None
+        );
+        for state in [
+            State {
+                observation,
+                ..create_state()
+            },
+            State {
+                is_file_unreadable: true,
+                ..create_state()
+            },
+            State {
+                has_asked_siblings: false,
+                ..create_state()
+            },
+        ] {
+            assert_eq!(state.find_provisional_times(clocks, None), None);
         }
     }
 
