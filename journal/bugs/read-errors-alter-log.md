@@ -6,7 +6,7 @@
 
 **Cause.** After three failed openings, [unreadable blocks count as corrupt](unopenable-decision-log.md). That marks the disk as altered, although no peers could restore it.
 
-**Fix.** Blocks are skipped only while t peers vote or all are reachable, so that the recovery does not need the local disk. Otherwise the node keeps trying to open the whole log.
+**Fix.** Blocks are skipped only while t peers vote or, [after 5 minutes](read-errors-delete-votes.md), all are reachable, so that the recovery does not need the local disk. Otherwise the node keeps trying to open the whole log.
 
 **Cost.** A node with a bad sector is no source for its peers until then, but it could not be attested anyway. If a peer stops between the skip and the recovery, the outage lasts until it returns.
 

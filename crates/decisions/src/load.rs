@@ -183,7 +183,7 @@ fn scan_segment(
 ) -> Result<Scan, DecisionError> {
     let base_offset = offsets.start;
     let path = get_segment_path(&log.directory, base_offset);
-    let (mut bytes, has_unreadable_blocks) =
+    let (mut bytes, skipped_blocks) =
         read_segment_file(log, &path).map_err(DecisionError::with_path(&path))?;
     // Segments of two histories may overlap, as after a backup was copied over the directory.
     let max_length = (offsets.end - base_offset).saturating_add(HEADER_BYTES as u64);
@@ -194,10 +194,11 @@ fn scan_segment(
     drop(excess);
     let mut segment = Segment {
         length: bytes.len().saturating_sub(HEADER_BYTES) as u64,
+        skipped_blocks,
         ..Segment::default()
     };
     let (header, mut integrity) = (decode_header(&bytes), Integrity::default());
-    integrity.has_interior_damage = has_unreadable_blocks;
+    integrity.has_interior_damage = segment.skipped_blocks.is_some();
     match header {
         Some((1..=FORMAT_VERSION, marks)) => {
             segment.summary.marks = marks;

@@ -16,6 +16,7 @@ use crate::format::{
     HEADER_BYTES, Location, Record, StoredProposal, decode_frame, get_segment_path,
 };
 use crate::marker::LogMarker;
+use crate::segment_file::SkippedBlocks;
 
 /// What some records contain, for skipping and deleting segments without reading them.
 #[derive(Clone, Debug, Default)]
@@ -85,6 +86,18 @@ pub(crate) struct Segment {
     /// See [`crate::marker::HEADER_DIGEST`].
     pub digest: u64,
     pub summary: Summary,
+    /// Set from an opening that has skipped read errors until a recovery has ended. The segment does not
+    /// expire meanwhile, since `summary` lacks the timestamps of those blocks.
+    pub skipped_blocks: Option<SkippedBlocks>,
+}
+
+impl Segment {
+    /// Returns whether the segment is known to hold no value with a timestamp from `live_from_ms` on.
+    pub fn is_expired(&self, live_from_ms: u64) -> bool {
+        let timestamps_ms = self.summary.timestamps_ms.as_ref();
+        self.skipped_blocks.is_none()
+            && timestamps_ms.is_none_or(|range| *range.end() < live_from_ms)
+    }
 }
 
 /// A record that is not synced yet.

@@ -46,14 +46,18 @@ impl MetadataFiles {
         (self.damaged_segments.iter()).any(|segment| !self.repaired_segments.contains(segment))
     }
 
+    /// Returns whether `metadata` follows a recovery since the log was opened, which has copied what the log lacked.
+    pub fn has_recovered(&self, metadata: &LogMetadata) -> bool {
+        metadata.recovery_epoch > self.loaded_recovery_epoch
+    }
+
     /// Syncs `metadata` as the next generation. All earlier records must be synced.
     pub fn sync_metadata(
         &mut self,
         directory: &Path,
         metadata: &LogMetadata,
     ) -> Result<(), DecisionError> {
-        // A recovery has ended since the log was opened, and has copied what the log lacked.
-        if metadata.recovery_epoch > self.loaded_recovery_epoch {
+        if self.has_recovered(metadata) {
             self.repaired_segments.clone_from(&self.damaged_segments);
         }
         self.generation += 1;

@@ -116,9 +116,35 @@ impl Writer {
     }
 
     fn replace_metadata(&mut self, metadata: &LogMetadata) -> Result<(), DecisionError> {
+        if self.metadata_files.has_recovered(metadata) {
+            self.erase_skipped_blocks();
+        }
         (self.metadata_files).sync_metadata(&self.log.directory, metadata)?;
         self.update_marker(|synced| synced.metadata_generation = self.metadata_files.generation)
             .map_err(DecisionError::with_path(&self.log.directory))
+    }
+
+    /// Makes the skips of the opening permanent. Frames that reappeared would contradict the marker's digest.
+    fn erase_skipped_blocks(&self) {
+        let mut state = self.log.state.lock();
+        // On a full disk, the newest segment's header may hold the current marks.
+        let closed_segments = state.segments.iter_mut().rev().skip(1);
+        let skipped = Vec::from_iter(closed_segments.filter_map(|(&base_offset, segment)| {
+            Some((base_offset, segment.skipped_blocks.take()?))
+        }));
+        if let Some(mut newest) = state.segments.last_entry() {
+            newest.get_mut().skipped_blocks = None;
+        }
+        drop(state);
+        for (base_offset, blocks) in skipped
+            .into_iter()
+            .filter(|(_, blocks)| !blocks.0.is_empty())
+        {
+            let path = get_segment_path(&self.log.directory, base_offset);
+            if let Err(error) = blocks.overwrite_with_zeros(&path) {
+                tracing::warn!(path = %path.display(), %error, "cannot overwrite the unreadable blocks of a decision segment");
+            }
+        }
     }
 
     /// Stores `marks` without free space, in the header of the newest segment at `base_offset`.
@@ -249,8 +275,7 @@ impl Writer {
     fn truncate_newest_segment(&mut self) -> Result<(), DecisionError> {
         let state = self.log.state.lock();
         let is_expired = |(_, segment): &(&u64, &Segment)| {
-            let timestamps_ms = segment.summary.timestamps_ms.as_ref();
-            timestamps_ms.is_none_or(|range| *range.end() < state.first_retained_bucket * 1000)
+            segment.is_expired(state.first_retained_bucket * 1000)
         };
         let newest = state.segments.last_key_value().filter(is_expired);
         let Some((base_offset, digest)) = newest.map(|(&offset, segment)| (offset, segment.digest))
@@ -297,10 +322,7 @@ impl Writer {
             .segments
             .iter()
             .take(closed_count)
-            .find(|(_, segment)| {
-                let timestamps_ms = segment.summary.timestamps_ms.as_ref();
-                timestamps_ms.is_none_or(|range| *range.end() < live_from_ms)
-            })?;
+            .find(|(_, segment)| segment.is_expired(live_from_ms))?;
         state.segments.remove_entry(&base_offset)
     }
 }

@@ -215,4 +215,9 @@ fn unreadable_segment_fails_the_opening_unless_its_blocks_are_skipped() {
         [false, true]
     );
     assert_eq!(store.get_evidence().state, DiskState::Altered);
+    drop(store);
+    assert!(
+        path.is_symlink(),
+        "a segment with unknown timestamps has expired"
+    );
 }

@@ -16,6 +16,8 @@ const REOPEN_DELAY: Duration = Duration::from_secs(2);
 
 /// After this many failures in a row, blocks that stay unreadable count as corrupt, if peers can supply their values.
 const MAX_TRANSIENT_FAILURES: u32 = 3;
+/// After this many, which take 5 minutes, they also do if all peers are reachable, although those may lack the values.
+const MAX_FAILURES_WITHOUT_QUORUM: u32 = 300 / REOPEN_DELAY.as_secs() as u32;
 
 /// The state of the decision store.
 #[derive(Default)]
@@ -35,12 +37,15 @@ impl Node {
     pub fn open_store(self: &Arc<Self>, delay: Duration) {
         let node = Arc::clone(self);
         let mut disk = self.disk.lock();
-        let is_lasting = disk.failure_count >= MAX_TRANSIENT_FAILURES;
+        let failure_count = disk.failure_count;
         let task = tokio::spawn(async move {
             tokio::time::sleep(delay).await;
             let options = DiskOptions {
-                skips_unreadable_blocks: is_lasting
-                    && can_restore_log(&node.list_peer_states(), node.position.get_threshold()),
+                skips_unreadable_blocks: can_skip_blocks(
+                    failure_count,
+                    &node.list_peer_states(),
+                    node.position.get_threshold(),
+                ),
                 ..DiskOptions::default()
             };
             // The sync thread must not lock the state machine, which joins that thread when it drops the store.
@@ -107,11 +112,12 @@ impl Node {
     }
 }
 
-/// Returns whether a recovery needs no attestation of the local disk. Otherwise skipping blocks gains nothing,
-/// and would make the log count as damaged even after the errors have ended.
-fn can_restore_log(peer_states: &[Option<bool>], threshold: usize) -> bool {
+/// Returns whether unreadable blocks count as corrupt. Only a voting quorum is known to hold their values.
+/// While a recovery needs the local disk's attestation, skipping gains nothing, and would prevent that attestation.
+fn can_skip_blocks(failure_count: u32, peer_states: &[Option<bool>], threshold: usize) -> bool {
     let voting_peers = peer_states.iter().filter(|&&state| state == Some(true));
-    !peer_states.contains(&None) || voting_peers.count() >= threshold
+    (failure_count >= MAX_TRANSIENT_FAILURES && voting_peers.count() >= threshold)
+        || (failure_count >= MAX_FAILURES_WITHOUT_QUORUM && !peer_states.contains(&None))
 }
 
 pub const DISK_ERRORS_METRIC: &str = "nilhaven_acceptor_disk_errors_total";
@@ -123,9 +129,16 @@ mod tests {
     #[test]
     fn unreadable_blocks_are_skipped_only_if_peers_can_restore_them() {
         let [voting, recovering] = [true, false].map(Some);
-        assert!(can_restore_log(&[recovering, recovering], 2));
-        assert!(can_restore_log(&[voting, voting, voting, None], 3));
-        assert!(!can_restore_log(&[voting, None], 2));
-        assert!(!can_restore_log(&[voting, voting, recovering, None], 3));
+        for (peer_states, threshold, expected_failure_count) in [
+            (&[voting, voting, voting, None][..], 3, Some(3)),
+            (&[recovering, recovering], 2, Some(150)),
+            (&[voting, recovering], 2, Some(150)),
+            (&[voting, None], 2, None),
+            (&[voting, voting, recovering, None], 3, None),
+        ] {
+            let failure_count =
+                (0..1_000).find(|&count| can_skip_blocks(count, peer_states, threshold));
+            assert_eq!(failure_count, expected_failure_count, "{peer_states:?}");
+        }
     }
 }
