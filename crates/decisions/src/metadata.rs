@@ -2,12 +2,12 @@
 //!
 //! ```text
 //! file = "NHDECMD\0" version:u32 generation:u64 length:u32 body:length crc32:u32 zero-padding
-//! body = postcard(LogMetadata) postcard(DamagedSegment)*
+//! body = postcard(LogMetadata) postcard(attested_restarts) postcard(DamagedSegment)*
 //! ```
 //!
 //! The valid file with the higher generation counts, so a torn write leaves the previous contents. Unlike a
 //! rename, this needs no free space. The segments are those whose damage a recovery has repaired.
-//! In version 3, `LogMetadata` ends before `recovery_epochs`.
+//! In version 3, `LogMetadata` ends before `recovery_epochs`, and `attested_restarts` is absent.
 
 use std::fs::File;
 use std::io;
@@ -76,6 +76,7 @@ fn get_file_path(directory: &Path, generation: u64) -> PathBuf {
 
 fn encode_file(generation: u64, metadata: &LogMetadata, repaired: &[DamagedSegment]) -> Vec<u8> {
     let mut body = encode_with_prefix(metadata, 0);
+    body.extend(encode_with_prefix(&metadata.attested_restarts, 0));
     body.extend((repaired.iter()).flat_map(|segment| encode_with_prefix(segment, 0)));
     let mut bytes = MAGIC.to_vec();
     bytes.extend(FORMAT_VERSION.to_le_bytes());
@@ -109,12 +110,19 @@ fn decode_body(version: u32, body: &[u8]) -> Option<(LogMetadata, Vec<DamagedSeg
                 recovery_epoch,
                 history,
                 fences,
-                recovery_epochs: None,
+                ..LogMetadata::default()
             },
             rest,
         )
     } else {
-        postcard::take_from_bytes(body).ok()?
+        let ((metadata, attested_restarts), rest) = postcard::take_from_bytes(body).ok()?;
+        (
+            LogMetadata {
+                attested_restarts,
+                ..metadata
+            },
+            rest,
+        )
     };
     let mut repaired_segments = Vec::new();
     while !rest.is_empty() {

@@ -7,7 +7,7 @@ pub use nilhaven_attestation::DiskState;
 use serde::{Deserialize, Serialize};
 
 use crate::fence::FenceTable;
-use crate::log_history::{LogHistory, LogPosition};
+use crate::log_history::{LogHistory, LogPosition, RestartId};
 use crate::message::RecoveryEpochs;
 use crate::query::QueryKey;
 use crate::value::{Accepted, Ballot, Proposal};
@@ -40,6 +40,10 @@ pub struct LogMetadata {
     pub fences: FenceTable,
     /// The epoch of each node's last recovery that the acceptor knows of. Logs before version 4 lack it.
     pub recovery_epochs: Option<RecoveryEpochs>,
+    /// The restarts in `history` for which [`RestartAge::has_markers`](crate::log_history::RestartAge::has_markers)
+    /// is known to hold. Messages carry that in the ages instead.
+    #[serde(skip)]
+    pub attested_restarts: Vec<RestartId>,
 }
 
 impl LogMetadata {

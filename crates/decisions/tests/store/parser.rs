@@ -147,6 +147,9 @@ fn write_fixture_contents(store: &mut impl DecisionStore, keys: &[QueryKey], ver
     store.append(&create_proposal(3, [keys[1]])).unwrap();
     let mut metadata = create_metadata(2);
     metadata.recovery_epochs = (version >= 4).then_some([1, 2, 0, 0, 0, 0, 0, 0, 300]);
+    if version >= 4 {
+        metadata.attested_restarts = vec![metadata.history.list_restarts()[0].id];
+    }
     store.write_metadata(metadata).unwrap();
 }
 

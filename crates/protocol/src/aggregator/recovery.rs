@@ -355,10 +355,10 @@ impl Recovery {
                 let (fences, newest) = (&source_metadata.fences, &versions.get_newest().manifest);
                 registers.update_metadata(|metadata| metadata.fences.merge(fences, newest))?;
                 if !self.is_asking_older_committee() {
-                    registers.update_metadata(|metadata| metadata.merge(&source_metadata))?;
                     for age in ages {
                         registers.restart_ages.merge_age(age, now);
                     }
+                    registers.update_metadata(|metadata| metadata.merge(&source_metadata))?;
                 }
             }
             _ => return Ok(()),

@@ -89,6 +89,7 @@ impl<S: DecisionStore> Registers<S> {
         let previous = self.store.get_metadata();
         let mut metadata = previous.clone();
         change(&mut metadata);
+        metadata.attested_restarts = self.restart_ages.list_attested_restarts(&metadata.history);
         if metadata != previous {
             self.last_sequence = self.store.write_metadata(metadata)?;
             self.metadata_sequence = self.last_sequence;

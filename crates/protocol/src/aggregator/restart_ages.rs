@@ -1,7 +1,8 @@
-//! What a running acceptor remembers of the restarts in its history. Recoveries pass it on, and no disk holds it.
+//! What a running acceptor remembers of the restarts in its history. Recoveries pass it on, and no disk holds the ages.
 
 use std::collections::BTreeMap;
 
+use crate::decision_store::LogMetadata;
 use crate::log_history::{LogHistory, MAX_RESTARTS, RestartAge, RestartId};
 use crate::time::Micros;
 
@@ -10,11 +11,12 @@ use crate::time::Micros;
 pub(super) struct RestartAges(BTreeMap<RestartId, (RestartAge, Micros)>);
 
 impl RestartAges {
-    /// Returns the ages of a `history` that was read from the disk at `now`.
-    pub fn from_history(history: &LogHistory, now: Micros) -> Self {
+    /// Returns the ages of the restarts in `metadata`, which was read from the disk at `now`.
+    pub fn from_metadata(metadata: &LogMetadata, now: Micros) -> Self {
         let mut ages = Self::default();
-        for restart in history.list_restarts() {
-            ages.insert_restart(restart.id, false, now);
+        for restart in metadata.history.list_restarts() {
+            let has_markers = metadata.attested_restarts.contains(&restart.id);
+            ages.insert_restart(restart.id, has_markers, now);
         }
         ages
     }
@@ -48,6 +50,12 @@ impl RestartAges {
         let &(entry, measured_at) = self.0.get(&id)?;
         let age = entry.age.saturating_add(now.saturating_sub(measured_at));
         Some(RestartAge { age, ..entry })
+    }
+
+    /// Returns the restarts in `history` that are known to have had markers.
+    pub fn list_attested_restarts(&self, history: &LogHistory) -> Vec<RestartId> {
+        let ids = history.list_restarts().iter().map(|restart| restart.id);
+        Vec::from_iter(ids.filter(|id| self.0.get(id).is_some_and(|(age, _)| age.has_markers)))
     }
 
     /// Returns the known ages of the restarts in `history`.

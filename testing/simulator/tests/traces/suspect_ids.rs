@@ -53,6 +53,23 @@ fn kill_of_every_node_makes_no_id_suspect_if_the_markers_are_intact() {
 }
 
 #[test]
+fn node_that_has_missed_several_restarts_with_markers_makes_no_id_suspect() {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    let returning = cluster.list_member_nodes(QUERIER)[0];
+    cluster.kill_node(returning);
+    for _ in 0..2 {
+        restart_together(&mut cluster, &A[..3], ProcessKilled);
+        cluster.run_for(2 * SECOND);
+    }
+    let unused_request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    cluster.run_for(2 * SECOND);
+    cluster.start_node(returning);
+    cluster.run_for(2 * SECOND);
+    get_sums(run_request(&mut cluster, unused_request));
+}
+
+#[test]
 fn power_failure_with_a_lost_disk_keeps_an_answer_that_has_one_vote_left() {
     let mut cluster = start_system(1);
     let request = decide_request_without_a2(&mut cluster);
