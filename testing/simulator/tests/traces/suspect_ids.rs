@@ -70,6 +70,34 @@ fn node_that_has_missed_several_restarts_with_markers_makes_no_id_suspect() {
 }
 
 #[test]
+#[should_panic(expected = "an unused ID has expired; has_crashed = true")]
+fn known_issue_one_attested_reboot_expires_the_ids_of_a_member_node_that_crashed_meanwhile() {
+    for has_crashed in [false, true] {
+        let mut cluster = start_system(1);
+        decide_request(&mut cluster, QUERIER);
+        cluster.crash_node_unchecked(A[0], UnsyncedLost);
+        cluster.run_for(4 * SECOND);
+        let unused_request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+        if has_crashed {
+            restart_querier(&mut cluster, ProcessKilled);
+        }
+        cluster.run_for(4 * SECOND);
+        decide_request(&mut cluster, QUERIER);
+        cluster.crash_node_unchecked(A[1], ProcessKilled);
+        cluster.start_node(A[0]);
+        cluster.run_for(4 * SECOND);
+        assert!(cluster.attest_disk(A[0]));
+        cluster.run_for(4 * SECOND);
+        let outcome = run_request(&mut cluster, unused_request);
+        assert!(
+            outcome != Outcome::Rejected(Rejection::Expired),
+            "an unused ID has expired; has_crashed = {has_crashed}"
+        );
+        get_sums(outcome);
+    }
+}
+
+#[test]
 fn power_failure_with_a_lost_disk_keeps_an_answer_that_has_one_vote_left() {
     let mut cluster = start_system(1);
     let request = decide_request_without_a2(&mut cluster);
