@@ -8,8 +8,10 @@
 
 **Fix.** All are invalid as new input, in the identifier crate. No canonical form changes, so stored reports need no new tokens and stay restorable. Padded tax IDs and irregular groups of account numbers are now accepted.
 
+The rules for Caixa, LEIs, lower-case masks and ambiguous model codes were [undone](upgrade-unflags-saved-identifiers.md), and those parts are open again.
+
 **Rejected.** Converting Caixa's forms: one without its operation code cannot be converted. Rejecting every CPF that is also a mobile number as a Pix key: that is about 7% of all CPFs.
 
-**Cost.** An account at Caixa must have the form of Pix, and one that was saved in another form must be amended. `--device-pattern` no longer admits a model's name. A national phone number without a trunk prefix needs one more match against the metadata.
+**Cost.** `--device-pattern` no longer admits the name of a product or a browser. A national phone number without a trunk prefix needs one more match against the metadata.
 
 **Tests.** `crates/identifier/tests/second_forms.rs`, `a_pix_key_that_its_row_calls_a_phone_number_is_no_cpf`.

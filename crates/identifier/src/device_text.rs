@@ -147,7 +147,12 @@ pub(crate) fn check_unaltered_id(canonical: &str) -> Result<(), InvalidIdentifie
 
 /// Rejects a `canonical` ID in a constructor, a container or markup.
 pub(crate) fn check_not_wrapped(canonical: &str) -> Result<(), InvalidIdentifier> {
-    check_special_characters(&*CONTAINER_RULES, canonical)
+    check_special_characters(&CONTAINER_RULES[..1], canonical)
+}
+
+/// Rejects a `canonical` ID with remains of serialized data.
+pub(crate) fn check_no_remains(canonical: &str) -> Result<(), InvalidIdentifier> {
+    check_special_characters(&CONTAINER_RULES[1..], canonical)
 }
 
 /// Like [`check_patterns`], for `rules` that match no ID of only letters, digits and hyphens.
@@ -199,13 +204,19 @@ pub(crate) fn check_single_serial_number(canonical: &str) -> Result<(), InvalidI
             && part.contains(char::is_numeric)
             && !(part.contains(char::is_lowercase) && part.contains(char::is_uppercase))
     };
-    check_no_list_of(canonical, is_serial_number)
+    match is_list_of(canonical, is_serial_number) {
+        true => Err(InvalidIdentifier::SeveralValues),
+        false => Ok(()),
+    }
 }
 
-/// Rejects a list of IDs of any form, such as `R58M123ABCD ZY-2F4`. A serial number and a known model are one device.
-pub(crate) fn check_single_short_id(canonical: &str) -> Result<(), InvalidIdentifier> {
+/// Returns whether `text` has the form of a list of IDs, such as `R58M123ABCD ZY-2F4`. A serial number and a
+/// known model are one device.
+///
+/// Such a device is valid, since a composite key has the same form.
+pub fn is_device_list(text: &str) -> bool {
     const MIN_UNSEPARATED_BYTES: usize = 6;
-    check_no_list_of(canonical, |part| {
+    is_list_of(text, |part| {
         let has_letters = part.contains(char::is_alphabetic);
         let min_bytes = match (part.contains(['-', '_']), has_letters) {
             (true, true) => MIN_OPAQUE_BYTES,
@@ -224,16 +235,10 @@ pub(crate) fn check_single_short_id(canonical: &str) -> Result<(), InvalidIdenti
     })
 }
 
-fn check_no_list_of(
-    canonical: &str,
-    is_id: impl Fn(&str) -> bool,
-) -> Result<(), InvalidIdentifier> {
-    let mut parts = (canonical.split([' ', ',', ';']))
-        .filter(|part| !part.trim_matches(LIST_SEPARATORS).is_empty());
-    match parts.clone().count() > 1 && parts.all(is_id) {
-        true => Err(InvalidIdentifier::SeveralValues),
-        false => Ok(()),
-    }
+fn is_list_of(text: &str, is_id: impl Fn(&str) -> bool) -> bool {
+    let mut parts =
+        (text.split([' ', ',', ';'])).filter(|part| !part.trim_matches(LIST_SEPARATORS).is_empty());
+    parts.clone().count() > 1 && parts.all(is_id)
 }
 
 /// Returns whether `text` is a UUID with hyphens, a MAC address with separators, or an IMEI.

@@ -31,6 +31,10 @@ pub enum InvalidIdentifier {
     #[error("the value is masked or has a wildcard; matching is exact, so give the whole value")]
     Masked,
     #[error(
+        "the address looks masked with upper-case X; give the whole address, in lower case if it has these letters"
+    )]
+    UpperCaseMask,
+    #[error(
         "the value contains an escape sequence such as _x000D_, %2B or \\n; decode or remove it"
     )]
     EscapeSequence,
@@ -85,10 +89,6 @@ pub enum InvalidIdentifier {
         "expected the bank's 8-digit ISPB (not its 3-digit code), the branch, and the account number with its check digit, separated by spaces"
     )]
     BrazilianAccountLayout,
-    #[error(
-        "an account at Caixa has several spellings, so give it as Pix does: the 4-digit operation code, then the number and its check digit, padded with zeros to 16 digits"
-    )]
-    CaixaOperationCode,
     #[error("expected a 6-digit BSB, a separator and an account number of 4 to 10 digits")]
     AustralianAccountLayout,
 
@@ -104,8 +104,6 @@ pub enum InvalidIdentifier {
     LeiLayout,
     #[error("the LEI fails the mod 97 checksum")]
     LeiChecksum,
-    #[error("the LEI's check digits are outside the range 02 to 98")]
-    LeiCheckDigitRange,
     #[error("expected one UPI address of the form name@handle, without a dot in the handle")]
     UpiFormat,
     #[error(

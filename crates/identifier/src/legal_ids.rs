@@ -92,10 +92,7 @@ pub(crate) fn normalize_lei(value: &str) -> Result<NormalizedIdentifier, Invalid
     Ok(NormalizedIdentifier::new(IdentifierType::Lei, &lei))
 }
 
-/// The checksum cannot tell the check digits 00, 01 and 99 from 97, 98 and 02.
-pub(crate) fn check_lei_digit_range(lei: &str) -> Result<(), InvalidIdentifier> {
-    match &lei[LEI_LENGTH - 2..] {
-        "00" | "01" | "99" => Err(InvalidIdentifier::LeiCheckDigitRange),
-        _ => Ok(()),
-    }
+/// Returns whether the CPF or CNPJ `spelling` is `canonical` with more leading zeros.
+pub(crate) fn is_padded_tax_id(spelling: &str, canonical: &str) -> bool {
+    is_digits(spelling) && spelling.len() > canonical.len()
 }

@@ -33,6 +33,7 @@ mod text;
 mod types;
 
 pub use device_descriptions::is_device_description;
+pub use device_text::is_device_list;
 pub use error::InvalidIdentifier;
 pub use placeholders::is_missing_value;
 pub use text::is_floating_point_number;
@@ -53,6 +54,8 @@ pub const MAX_VALUE_BYTES: usize = 1024;
 pub enum Rules {
     /// The rules for new input.
     Current,
+    /// The rules for new input of release 0.6.0, on which the retries of its queries and the IDs of its imports depend.
+    Release0_6,
     /// The rules for new input of release 0.5.0, on which the retries of its queries depend.
     Release0_5,
     /// The rules for new input of release 0.4.0, on which the IDs of its imports depend.
@@ -78,7 +81,9 @@ impl Rules {
                 max_bytes: MAX_VALUE_BYTES,
             });
         }
-        let is_since_0_4 = matches!(self, Self::Current | Self::Release0_5 | Self::Release0_4);
+        let is_since_0_6 = matches!(self, Self::Current | Self::Release0_6);
+        let is_since_0_5 = is_since_0_6 || self == Self::Release0_5;
+        let is_since_0_4 = is_since_0_5 || self == Self::Release0_4;
         let is_new_input = is_since_0_4 || self == Self::Release0_3;
         if is_new_input && text::is_misdecoded_utf8(value) {
             return Err(InvalidIdentifier::MisdecodedText);
@@ -99,6 +104,9 @@ impl Rules {
         if self == Self::Version1 {
             return Ok(parsed);
         }
+        if is_new_input && self != Self::Current {
+            check_former_layout(&folded, &parsed)?;
+        }
         if is_new_input && identifier_type == IdentifierType::Phone {
             phone::check_single_reading(&folded, parsed.value())?;
         }
@@ -118,7 +126,7 @@ impl Rules {
                 _ => {}
             }
         }
-        if matches!(self, Self::Current | Self::Release0_5) {
+        if is_since_0_5 {
             match identifier_type {
                 IdentifierType::Phone => {
                     phone::check_leading_zeros(&folded, parsed.value())?;
@@ -146,17 +154,43 @@ impl Rules {
                 _ => {}
             }
         }
+        if is_since_0_6 && identifier_type == IdentifierType::Device {
+            device_text::check_not_wrapped(preferred.value())?;
+            placeholders::check_not_pending(preferred.value())?;
+        }
         if self == Self::Current {
             check_latest_rules(&folded, &preferred)?;
         }
         Ok(match self {
-            Self::Current | Self::Stored => preferred.resolve_device_form().unwrap_or(preferred),
+            Self::Current | Self::Release0_6 | Self::Stored => {
+                preferred.resolve_device_form().unwrap_or(preferred)
+            }
             _ => preferred,
         })
     }
 }
 
-/// Applies the rules for new input that release 0.5.0 does not have, to the spelling `folded` of `identifier`.
+/// Rejects the spelling `folded` of `identifier` if releases up to 0.6.0 cannot parse it.
+fn check_former_layout(
+    folded: &str,
+    identifier: &NormalizedIdentifier,
+) -> Result<(), InvalidIdentifier> {
+    let spelling = text::strip_text_marker(text::strip_quotes(folded));
+    let is_padded = || legal_ids::is_padded_tax_id(spelling, identifier.value());
+    let is_irregular = || national_accounts::has_irregular_groups(spelling);
+    Err(match identifier.identifier_type() {
+        IdentifierType::Cpf if is_padded() => InvalidIdentifier::CpfLayout,
+        IdentifierType::Cnpj if is_padded() => InvalidIdentifier::CnpjLayout,
+        IdentifierType::BrAccount if is_irregular() => InvalidIdentifier::BrazilianAccountLayout,
+        IdentifierType::AuAccount if is_irregular() => InvalidIdentifier::AustralianAccountLayout,
+        _ => return Ok(()),
+    })
+}
+
+/// Applies the rules for new input that release 0.6.0 does not have, to the spelling `folded` of `identifier`.
+///
+/// Queries have these rules too. So none may reject the canonical form of a real identifier, which
+/// a member may have saved: no query would match that report again.
 fn check_latest_rules(
     folded: &str,
     identifier: &NormalizedIdentifier,
@@ -164,16 +198,15 @@ fn check_latest_rules(
     let value = identifier.value();
     match identifier.identifier_type() {
         IdentifierType::Phone => phone::check_not_foreign(folded, value),
-        IdentifierType::Email | IdentifierType::Upi => masks::check_unmasked_address(folded, value),
+        IdentifierType::Email => masks::check_unmasked_address(folded, value),
+        IdentifierType::Upi => {
+            masks::check_unmasked_mobile_number(value)?;
+            masks::check_unmasked_address(folded, value)
+        }
         IdentifierType::InAccount => masks::check_unmasked_ifsc(value),
-        IdentifierType::Lei => legal_ids::check_lei_digit_range(value),
-        IdentifierType::BrAccount => national_accounts::check_operation_code(value),
         IdentifierType::Device => {
-            device_text::check_not_wrapped(value)?;
-            device_text::check_single_short_id(value)?;
-            placeholders::check_not_pending(value)?;
-            let unquoted = text::strip_text_marker(text::strip_quotes(folded));
-            device_descriptions::check_not_description(unquoted, value)
+            device_text::check_no_remains(value)?;
+            device_descriptions::check_not_description(value)
         }
         _ => Ok(()),
     }

@@ -2,33 +2,48 @@
 
 use crate::InvalidIdentifier;
 
-/// Checks the UPI or email address `canonical` and its `spelling`. Nicknames have up to three x,
-/// or four at their end.
+/// Checks the UPI or email address `canonical` and its `spelling`. Real addresses have any number of x,
+/// so only their letter case can show a mask, and the canonical form stays valid.
 pub(crate) fn check_unmasked_address(
     spelling: &str,
     canonical: &str,
 ) -> Result<(), InvalidIdentifier> {
     let name = canonical.split('@').next().unwrap_or_default();
-    let has_other_characters = name.contains(|c| c != 'x');
-    let is_masked_number = name.contains("xx")
-        && name.contains(|c: char| c.is_ascii_digit())
-        && (name.bytes()).all(|byte| byte.is_ascii_digit() || b"x-._".contains(&byte));
-    // A display name or a tag may have any text.
-    let address = spelling.rsplit(['<', ':']).next().unwrap_or_default();
-    let spelled_name = address.split(['@', '+']).next().unwrap_or_default();
-    let has_upper_case_mask = spelled_name.contains("XX")
-        && !(spelled_name.chars().skip(1)).any(|c| c.is_uppercase() && c != 'X')
-        && (spelled_name.contains("XXX") || spelled_name.contains(char::is_lowercase));
-    if has_other_characters && name.strip_suffix('x').unwrap_or(name).contains("xxxx")
-        || is_masked_number
-        || has_upper_case_mask
-        || ["##", "??", "•", "●", "…"]
-            .iter()
-            .any(|mask| name.contains(mask))
-    {
+    if (["##", "??", "•", "●", "…"].iter()).any(|mask| name.contains(mask)) {
         return Err(InvalidIdentifier::Masked);
     }
+    // A display name or a tag may have any text.
+    let address = spelling.rsplit(['<', ':']).next().unwrap_or_default();
+    let (spelled_name, domain) = address.split_once('@').unwrap_or_default();
+    let spelled_name = spelled_name.split('+').next().unwrap_or_default();
+    let is_only_x_upper_case = domain.contains(char::is_lowercase)
+        && !(spelled_name.chars().skip(1)).any(|c| c.is_uppercase() && c != 'X');
+    // A nickname has X at both ends, and a mask keeps one of them.
+    let is_nickname = spelled_name.starts_with('X') && spelled_name.ends_with('X');
+    let has_inner_mask = (spelled_name.split_once("XX")).is_some_and(|(before, after)| {
+        before.ends_with(char::is_lowercase)
+            && after
+                .trim_start_matches('X')
+                .starts_with(char::is_lowercase)
+    });
+    if is_only_x_upper_case && !is_nickname && (spelled_name.contains("XXXX") || has_inner_mask) {
+        return Err(InvalidIdentifier::UpperCaseMask);
+    }
     Ok(())
+}
+
+/// Rejects the UPI address `canonical` if its name is an Indian mobile number with x for some digits.
+pub(crate) fn check_unmasked_mobile_number(canonical: &str) -> Result<(), InvalidIdentifier> {
+    const MOBILE_DIGITS: usize = 10;
+    let number = canonical.split(['@', '-']).next().unwrap_or_default();
+    let is_masked = number.len() == MOBILE_DIGITS
+        && (number.bytes()).all(|byte| byte.is_ascii_digit() || byte == b'x')
+        && (number.starts_with(['6', '7', '8', '9']) && number.contains("xx")
+            || number.starts_with("xxxxxx"));
+    match is_masked {
+        true => Err(InvalidIdentifier::Masked),
+        false => Ok(()),
+    }
 }
 
 /// Checks the branch code of the Indian account `canonical`.

@@ -24,14 +24,32 @@ static AUSTRALIAN_ACCOUNT: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 
+/// The Brazilian and Australian accounts that releases up to 0.6.0 accept.
+static REGULAR_ACCOUNT: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(concat!(
+        r"^[0-9]{8}[ /,:]+[0-9]{1,4}(?:-[0-9XP])?[ /,:]+(?:[0-9]{1,19}|[0-9]{1,3}(?:\.[0-9]{3})+)-?[0-9XP]$",
+        r"|^[0-9]{3}[ -]?[0-9]{3}[ /,:-]+(?:[0-9]{4,10}|[0-9]{1,4}(?:[ -][0-9]{1,4}){1,2})$",
+    ))
+});
+
 fn compile_pattern(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the pattern is a constant")
 }
 
 pub(crate) fn compile_patterns() {
-    for pattern in [&INDIAN_ACCOUNT, &BRAZILIAN_ACCOUNT, &AUSTRALIAN_ACCOUNT] {
+    for pattern in [
+        &INDIAN_ACCOUNT,
+        &BRAZILIAN_ACCOUNT,
+        &AUSTRALIAN_ACCOUNT,
+        &REGULAR_ACCOUNT,
+    ] {
         LazyLock::force(pattern);
     }
+}
+
+/// Returns whether releases up to 0.6.0 reject the groups of the valid Brazilian or Australian account `spelling`.
+pub(crate) fn has_irregular_groups(spelling: &str) -> bool {
+    !REGULAR_ACCOUNT.is_match(&spelling.to_ascii_uppercase())
 }
 
 /// Returns the parts of `value` that `pattern` captures, in upper case and without separators.
@@ -96,22 +114,6 @@ pub(crate) fn normalize_brazilian_account(
     let account = account.replace(['X', 'P'], "0");
     let bank_code = format!("{ispb} {branch:0>4}");
     create_account(IdentifierType::BrAccount, &bank_code, &account, 2)
-}
-
-/// Rejects the Brazilian account `canonical` if it is at Caixa Econômica Federal, and not in the form of
-/// Pix. Other forms omit the operation code or have fewer zeros after it, and would never match that one.
-pub(crate) fn check_operation_code(canonical: &str) -> Result<(), InvalidIdentifier> {
-    const CAIXA_ISPB: &str = "00360305";
-    const PADDED_NUMBER_DIGITS: usize = 16;
-    // The longest account number has 12 digits and a check digit.
-    const MIN_PADDING: &str = "000";
-    let account = canonical.rsplit(' ').next().unwrap_or_default();
-    let code_length = account.len().saturating_sub(PADDED_NUMBER_DIGITS);
-    let has_pix_form = code_length > 0 && account[code_length..].starts_with(MIN_PADDING);
-    match canonical.starts_with(CAIXA_ISPB) && !has_pix_form {
-        true => Err(InvalidIdentifier::CaixaOperationCode),
-        false => Ok(()),
-    }
 }
 
 pub(crate) fn normalize_australian_account(

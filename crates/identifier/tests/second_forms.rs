@@ -4,7 +4,7 @@
 use nilhaven_identifier::{
     IdentifierType::{self, *},
     InvalidIdentifier::{self, *},
-    Rules, normalize,
+    Rules, is_device_list, normalize,
 };
 
 #[track_caller]
@@ -27,39 +27,44 @@ fn assert_accepted(identifier_type: IdentifierType, values: &[&str]) {
 }
 
 #[test]
-fn an_lei_has_one_pair_of_check_digits() {
-    assert_accepted(Lei, &["9999000EXAMPLE005198"]);
-    assert_rejected(Lei, LeiCheckDigitRange, &["9999000EXAMPLE005101"]);
-}
-
-#[test]
-fn an_account_at_caixa_needs_the_form_of_pix() {
-    let accounts = [
-        "00360305 1234 00130000000000482117",
-        "00360305 1234 1288000000751234567-8",
-    ];
-    assert_accepted(BrAccount, &accounts);
-    let accounts = [
-        "00360305 1234 01300048211-7",
-        "00360305 1234 48211-7",
-        "00360305 1234 1288000751234567-8",
-    ];
-    assert_rejected(BrAccount, CaixaOperationCode, &accounts);
+fn a_real_identifier_that_release_0_6_0_saved_can_be_queried() {
+    for (identifier_type, values) in [
+        (
+            BrAccount,
+            "00360305 1234 01300048211-7|00360305 1234 48211-7|00360305 1234 1288000751234567-8",
+        ),
+        // One registry has issued LEIs with the check digits 00 and 01.
+        (Lei, "9999000EXAMPLE005101"),
+        (
+            Email,
+            "xx1990@163.com|88xx@qq.com|xxxxkillerxxxx@gmail.com|XXXXkillerXXXX@gmail.com|XXXX1990@163.COM|alexXX99@example.org",
+        ),
+        (Upi, "xx786@ybl|xx19901234@ybl|maxxxxpower@okbank"),
+        (
+            Device,
+            "TA-1234|Pixel7|CPH2451|21A329|12.4.17|kiosk/17.2|term.240105.001|acme-01 dev-4711|R58M123ABCD ZY-2F4",
+        ),
+    ] {
+        for value in values.split('|') {
+            let saved = (Rules::Release0_6.normalize(identifier_type, value, None)).expect(value);
+            for queried in [value, saved.value()] {
+                let found = normalize(identifier_type, queried, None);
+                assert_eq!(found.as_ref(), Ok(&saved), "{queried}");
+            }
+        }
+    }
 }
 
 #[test]
 fn a_mask_of_letters_is_no_address() {
-    for name in [
-        "XXXXXX3210-2",
-        "asXXXXao",
-        "asxxxxao",
-        "ASXXXXAO",
-        "asXXao",
-        "98xx543210",
-    ] {
-        assert_rejected(Upi, Masked, &[&format!("{name}@okbank")]);
-        assert_rejected(Email, Masked, &[&format!("{name}@example.org")]);
+    for name in ["asXXXXao", "asXXao", "XXXX.rao", "ashaXXXX"] {
+        for (identifier_type, domain) in [(Upi, "okbank"), (Email, "example.org")] {
+            let address = format!("{name}@{domain}");
+            assert_rejected(identifier_type, UpperCaseMask, &[&address]);
+            assert_accepted(identifier_type, &[&address.to_lowercase()]);
+        }
     }
+    assert_rejected(Upi, Masked, &["XXXXXX3210-2@okbank", "98xx543210@okbank"]);
     assert_rejected(Email, Masked, &["as####ao@example.org"]);
     assert_rejected(InAccount, Masked, &["ABCD0XXXXXX 12345678901"]);
     for name in ["alexxx99", "MAXX", "FOXX.JAMIE", "xxLenaxx"] {
@@ -70,29 +75,26 @@ fn a_mask_of_letters_is_no_address() {
 
 #[test]
 fn a_build_model_or_browser_is_no_device() {
-    let values = [
-        "UP1A.231005.007",
-        "\"21A329\"",
-        "'SM-G991B",
-        "TA-1234",
-        "Firefox",
-        "mobile",
-    ];
+    let values = ["UP1A.231005.007", "'SM-G991B", "Firefox", "mobile"];
     assert_rejected(Device, DeviceDescription, &values);
 }
 
 #[test]
-fn two_short_device_ids_or_an_id_with_remains_of_syntax_are_no_device() {
-    let values = [
+fn an_id_with_remains_of_syntax_is_no_device() {
+    let values = ["device_id=fp_81aa20c4", "fp_81aa20c4}", "«fp_81aa20c4»"];
+    assert_rejected(Device, SeveralValues, &values);
+}
+
+#[test]
+fn two_short_device_ids_have_the_form_of_a_list() {
+    for value in [
         "R58M123ABCD ZY-2F4",
         "d-17, fp_8Kq2",
         "R58M123ABCD 40012345",
-        "device_id=fp_81aa20c4",
-        "fp_81aa20c4}",
-        "«fp_81aa20c4»",
-    ];
-    assert_rejected(Device, SeveralValues, &values);
-    assert_accepted(Device, &["R58M123ABCD SM-G991B"]);
+    ] {
+        assert!(is_device_list(value), "{value}");
+    }
+    assert!(!is_device_list("R58M123ABCD SM-G991B"));
 }
 
 #[test]

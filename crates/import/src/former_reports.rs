@@ -7,7 +7,7 @@ use nilhaven_client::ClientError;
 
 use crate::{
     ParsedReport, Rejection,
-    read::{OMITTED_ID_CAUSE, RowGroup},
+    read::{FormerReport, OMITTED_ID_CAUSE, RowGroup},
     upload::Uploader,
 };
 
@@ -21,6 +21,7 @@ const CORRECTION_ADVICE: &str =
     "retract that report, and if the case still counts, import the row with a report_id";
 
 const SIMILAR_REPORT_CAUSE: &str = "ip: a report with the rest of this row was saved before; if release 0.3.0 saved it from this row, clear the address's cell and report the address alone, in a row of its own, if the case still counts, and otherwise remove the address's text up to the slash";
+const DROPPED_CELL_CAUSE: &str = "report_id: a report of this row without its padded tax ID or its account with irregular groups was saved before; if an earlier release saved it from this row, clear that cell and report its value alone, in a row of its own, if the case still counts, and otherwise write the value without padding or groups";
 
 /// Adjusts or rejects the `conversions` of `groups`, so that no identifier counts twice.
 pub(crate) async fn reconcile_reports(
@@ -35,7 +36,7 @@ pub(crate) async fn reconcile_reports(
         }
     }
     let needs_lookup = |parsed: &ParsedReport| {
-        parsed.former_report_id.is_some()
+        !parsed.former_reports.is_empty()
             || !parsed.spelling_ids.is_empty()
             || !parsed.alias_ids.is_empty()
             || !parsed.misread_report_ids.is_empty()
@@ -102,11 +103,7 @@ async fn reconcile_report(
                 )));
             }
         }
-        if let Some(former_id) = parsed.former_report_id.take() {
-            let former = FormerReport {
-                report_id: former_id,
-                is_other_row: parsed.is_former_id_shared,
-            };
+        for former in std::mem::take(&mut parsed.former_reports) {
             if let Some(cause) = subtract_former_report(uploader, report, former).await? {
                 return Ok(Some(cause.to_owned()));
             }
@@ -167,13 +164,6 @@ async fn adopt_trimmed_id(
     Ok(())
 }
 
-/// The report that release 0.3.0 would have saved for a row, without a cell that was invalid then.
-struct FormerReport {
-    report_id: String,
-    /// Whether another row of the file has just that content.
-    is_other_row: bool,
-}
-
 /// Removes the identifiers that `candidate` has saved. Returns the cause if `report` is rejected,
 /// because the member's reports do not show whether that was this row.
 async fn subtract_former_report(
@@ -181,15 +171,16 @@ async fn subtract_former_report(
     report: &mut ValidReport,
     candidate: FormerReport,
 ) -> Result<Option<&'static str>, ClientError> {
-    let former = read_identifiers(uploader, &candidate.report_id).await?;
-    if former == Saved::Nothing {
+    if !has_report_id(uploader, &candidate.report_id).await? {
         return Ok(None);
     }
+    let former = read_identifiers(uploader, &candidate.report_id).await?;
     match read_identifiers(uploader, &report.report_id).await? {
         // If the row is saved whole, another row has created the former ID since.
         Saved::Identifiers(saved) if saved == report.identifiers => return Ok(None),
         Saved::Nothing if candidate.is_other_row && former != Saved::Retraction => return Ok(None),
-        Saved::Nothing => return Ok(Some(SIMILAR_REPORT_CAUSE)),
+        Saved::Nothing if candidate.lacks_java_address => return Ok(Some(SIMILAR_REPORT_CAUSE)),
+        Saved::Nothing => return Ok(Some(DROPPED_CELL_CAUSE)),
         _ => {}
     }
     match former {

@@ -13,7 +13,7 @@ use super::{
         DateError, is_no_expiry_text, is_truncated_last_date, parse_former_timestamp,
         parse_timestamp, parse_with_former_zone,
     },
-    derived_ids::{derive_alias_ids, derive_report_id},
+    derived_ids::{derive_alias_ids, derive_report_id, list_former_reports},
     identifiers::RowIdentifiers,
     neighbors::NEIGHBOR_CAUSE,
     report_id::{check_report_id, is_marker, may_be_marker},
@@ -140,14 +140,14 @@ impl RowValues {
             }
             identifiers.cause_if_new = Some(format!("{error}; {REBUILD_ADVICE}"));
         }
-        let (mut former_report_id, mut misread_report_ids) = (None, Vec::new());
+        let (mut former_reports, mut misread_report_ids) = (Vec::new(), Vec::new());
         let (mut alias_ids, mut has_former_device_form) = (Vec::new(), false);
         if let Some(mut version_1) = identifiers.version_1 {
             let content = self.apply_former_readings(&report, options);
-            if !version_1.is_empty() && !identifiers.java_addresses.is_empty() {
-                former_report_id = Some(derive_report_id(&content, version_1.clone()));
-            }
-            version_1.append(&mut identifiers.java_addresses);
+            let dropped = [&*identifiers.java_addresses, &identifiers.newly_valid];
+            former_reports = list_former_reports(&report, &version_1, dropped);
+            let former_readings = list_former_reports(&content, &version_1, dropped);
+            version_1.extend(dropped.concat());
             if (
                 content.category,
                 content.confirmed_at_ms,
@@ -158,7 +158,8 @@ impl RowValues {
                 report.expires_at_ms,
             ) {
                 misread_report_ids.push(derive_report_id(&content, version_1.clone()));
-                misread_report_ids.extend(former_report_id.take());
+                misread_report_ids
+                    .extend(former_readings.into_iter().map(|former| former.report_id));
             }
             has_former_device_form =
                 (version_1.iter()).any(|form| form.resolve_device_form().is_some());
@@ -174,9 +175,8 @@ impl RowValues {
         Ok(ParsedReport {
             report,
             dropped_cells,
-            former_report_id,
+            former_reports,
             unmapped_report_ids: self.derive_unmapped_ids(line, options),
-            is_former_id_shared: false,
             spelling_ids: Vec::new(),
             alias_ids,
             has_former_device_form,

@@ -10,16 +10,27 @@ use nilhaven_api::{DERIVED_ID_PREFIX, ValidReport};
 use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules, is_missing_value};
 
 use super::{
-    Field, ParsedReport, ReadOptions, ReportReader, RowGroup, convert::Cell,
+    Field, ParsedReport, ReadOptions, ReportReader, RowGroup,
+    convert::Cell,
+    identifiers::{WIDENED_TYPES, is_valid_after_0_6},
     split_reports::compute_hash,
 };
 use crate::ImportError;
+
+/// A report that an earlier release would have saved for a row, without a cell that was invalid then.
+pub(crate) struct FormerReport {
+    pub report_id: String,
+    /// Whether that cell is an IP address in Java's form, which release 0.3.0 dropped.
+    pub lacks_java_address: bool,
+    /// Whether another row of the file has just that content.
+    pub is_other_row: bool,
+}
 
 #[derive(Default)]
 pub(super) struct DerivedIds {
     /// The spelling IDs that differ from a report's ID, by the hash of that ID.
     alias_ids: HashMap<u64, Vec<String>>,
-    /// The hashes of the IDs that rows with a Java-form address have without that address.
+    /// The hashes of the IDs of the rows' [`FormerReport`]s.
     former_ids: HashSet<u64>,
     /// Those of `former_ids` that are the ID of another row.
     shared_ids: HashSet<u64>,
@@ -34,8 +45,8 @@ impl DerivedIds {
             && cells.any(may_affect_other_rows)
             && let Ok(parsed) = group.convert(options)
         {
-            self.former_ids
-                .extend(parsed.former_report_id.as_ref().map(compute_hash));
+            let former_reports = parsed.former_reports.iter();
+            (self.former_ids).extend(former_reports.map(|former| compute_hash(&former.report_id)));
             for spelling_id in parsed.spelling_ids {
                 let ids =
                     (self.alias_ids.entry(compute_hash(&parsed.report.report_id))).or_default();
@@ -46,7 +57,7 @@ impl DerivedIds {
         }
     }
 
-    /// Reads the file again if it has a Java-form address. Call it after the last [`Self::add_group`].
+    /// Reads the file again if a row has a [`FormerReport`]. Call it after the last [`Self::add_group`].
     pub fn find_shared_ids(
         &mut self,
         open_reader: impl FnOnce() -> Result<ReportReader, ImportError>,
@@ -54,16 +65,10 @@ impl DerivedIds {
         let former_ids = std::mem::take(&mut self.former_ids);
         if !former_ids.is_empty() {
             for result in open_reader()? {
-                let id_hash = result?.ok().map(|parsed| {
-                    compute_hash(
-                        parsed
-                            .spelling_ids
-                            .first()
-                            .unwrap_or(&parsed.report.report_id),
-                    )
-                });
-                self.shared_ids
-                    .extend(id_hash.filter(|hash| former_ids.contains(hash)));
+                let Ok(parsed) = result? else { continue };
+                let ids = (parsed.spelling_ids.iter()).chain([&parsed.report.report_id]);
+                let id_hashes = ids.map(compute_hash);
+                (self.shared_ids).extend(id_hashes.filter(|hash| former_ids.contains(hash)));
             }
         }
         Ok(())
@@ -71,8 +76,9 @@ impl DerivedIds {
 
     /// Replaces the spelling ID of `parsed` with the ID of its content.
     pub fn adjust_report(&self, parsed: &mut ParsedReport) {
-        parsed.is_former_id_shared = (parsed.former_report_id.as_ref())
-            .is_some_and(|former_id| self.shared_ids.contains(&compute_hash(former_id)));
+        for former in &mut parsed.former_reports {
+            former.is_other_row = self.shared_ids.contains(&compute_hash(&former.report_id));
+        }
         let content_id = derive_report_id(
             &parsed.report,
             parsed.report.iter_all_identifiers().cloned().collect(),
@@ -86,14 +92,19 @@ impl DerivedIds {
     }
 }
 
-/// Returns whether `cell` may have a Java-form address, an alias of an email address or a device,
+/// Returns whether `cell` may have a value that an earlier release dropped, an alias of an email address or a device,
 /// or a marker such as `<NA>`, which version 1 read as a device.
 fn may_affect_other_rows(Cell { field, text, .. }: &Cell) -> bool {
+    let may_have_been_dropped =
+        || (WIDENED_TYPES.iter()).any(|identifier_type| is_valid_after_0_6(*identifier_type, text));
     let identifier_type = match field {
+        Field::AccountNumber => return text.contains([' ', '-']),
         Field::Identifier(IdentifierType::Ip) => return text.contains('/'),
         Field::Identifier(known @ (IdentifierType::Email | IdentifierType::Device)) => *known,
+        Field::Identifier(other) => return is_valid_after_0_6(*other, text),
         Field::Value if text.contains('/') => return true,
         Field::Value if text.contains('@') => IdentifierType::Email,
+        Field::Value if may_have_been_dropped() => return true,
         Field::Value => IdentifierType::Device,
         _ => return false,
     };
@@ -102,6 +113,43 @@ fn may_affect_other_rows(Cell { field, text, .. }: &Cell) -> bool {
             || form.resolve_alias().is_some()
             || form.resolve_device_form().is_some()
     })
+}
+
+/// Lists what earlier releases saved for the row of `report`. `version_1` has the forms that all of them read.
+/// Release 0.3.0 dropped `java_addresses`, and every release up to 0.6.0 dropped `newly_valid`.
+pub(super) fn list_former_reports(
+    report: &ValidReport,
+    version_1: &[NormalizedIdentifier],
+    [java_addresses, newly_valid]: [&[NormalizedIdentifier]; 2],
+) -> Vec<FormerReport> {
+    let mut former_reports = Vec::<FormerReport>::new();
+    let mut add_report = |report_id: String, lacks_java_address| {
+        if !(former_reports.iter()).any(|former| former.report_id == report_id) {
+            former_reports.push(FormerReport {
+                report_id,
+                lacks_java_address,
+                is_other_row: false,
+            });
+        }
+    };
+    if !version_1.is_empty() && !java_addresses.is_empty() {
+        add_report(derive_report_id(report, version_1.to_vec()), true);
+    }
+    let is_dropped =
+        |form: &NormalizedIdentifier| newly_valid.contains(form) && !version_1.contains(form);
+    if newly_valid.iter().any(is_dropped) {
+        let forms = [version_1, java_addresses].concat();
+        let content = (report.iter_all_identifiers()).filter(|form| !is_dropped(form));
+        for identifiers in [Vec::from_iter(content.cloned()), forms.clone()] {
+            if !identifiers.is_empty() {
+                add_report(derive_report_id(report, identifiers), false);
+            }
+        }
+        for alias_id in derive_alias_ids(report, &forms) {
+            add_report(alias_id, false);
+        }
+    }
+    former_reports
 }
 
 /// Returns the spelling IDs that `report` had if an earlier file spelled its `identifiers`, which are

@@ -4,7 +4,7 @@ use std::{borrow::Cow, sync::LazyLock};
 
 use nilhaven_identifier::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier, Rules, UnknownIdentifierType,
-    is_missing_value, normalize,
+    is_device_description, is_device_list, is_missing_value, normalize,
 };
 use regex::Regex;
 
@@ -33,6 +33,8 @@ pub(super) struct RowIdentifiers {
     pub version_1: Option<Vec<NormalizedIdentifier>>,
     /// The same for IP addresses in Java's form, which were invalid in release 0.3.0.
     pub java_addresses: Vec<NormalizedIdentifier>,
+    /// The same for the cells for which [`is_valid_after_0_6`] is true.
+    pub newly_valid: Vec<NormalizedIdentifier>,
     /// Why one of `valid` is invalid unless the report is already saved.
     pub cause_if_new: Option<String>,
 }
@@ -88,6 +90,9 @@ impl RowValues {
                 );
             let destination = match is_java_address {
                 true => &mut identifiers.java_addresses,
+                false if is_valid_after_0_6(identifier_type, &value) => {
+                    &mut identifiers.newly_valid
+                }
                 false => version_1,
             };
             destination.extend(Rules::Version1.normalize(identifier_type, &value, country));
@@ -141,10 +146,12 @@ impl RowValues {
         Ok(())
     }
 
-    /// Rejects a device that the options exclude, or that the file's writer may have altered.
+    /// Rejects a device that the options exclude, that is probably not one ID, or that the file's writer may have altered.
     fn check_device(&self, cell: &Cell, options: &ReadOptions) -> Result<(), String> {
         match &options.device_pattern {
             Some(pattern) if !pattern.0.is_match(&cell.text) => Err("the value does not match --device-pattern".to_owned()),
+            None if !self.has_export_header && is_device_description(&cell.text) => Err("the value names a build, model or browser, which many devices share; pass --device-pattern if it is an ID".to_owned()),
+            None if !self.has_export_header && is_device_list(&cell.text) => Err("the value may be several IDs; give each its own row, or pass --device-pattern if it is one ID".to_owned()),
             None if !self.has_export_header && is_serialized_value(&cell.text) => Err("the value has brackets, quotes or a key around an ID; remove them, or pass --device-pattern if queries have them too".to_owned()),
             _ => cell.check_not_rounded(),
         }
@@ -215,6 +222,22 @@ pub(super) fn is_phone_key_type(name: &str, text: &str) -> bool {
     });
     (PHONE_TYPES.iter()).any(|known| known.eq_ignore_ascii_case(text))
         && KEY_TYPE_NAME.is_match(name)
+}
+
+/// The types that have spellings which are valid, and which release 0.6.0 rejected.
+pub(super) const WIDENED_TYPES: [IdentifierType; 5] = [
+    IdentifierType::Cpf,
+    IdentifierType::Cnpj,
+    IdentifierType::Pix,
+    IdentifierType::BrAccount,
+    IdentifierType::AuAccount,
+];
+
+/// Returns whether `value` is valid, and an import by a release up to 0.6.0 with `skip_invalid` dropped it.
+pub(super) fn is_valid_after_0_6(identifier_type: IdentifierType, value: &str) -> bool {
+    WIDENED_TYPES.contains(&identifier_type)
+        && normalize(identifier_type, value, None).is_ok()
+        && (Rules::Release0_6.normalize(identifier_type, value, None)).is_err()
 }
 
 /// The node gets the canonical value and checks it as new input, which can fail where `value` passed.

@@ -60,6 +60,7 @@ pub(crate) use self::{
     convert::OMITTED_ID_CAUSE, csv_records::RecordReader, identifier_rows::IdentifierRow,
 };
 use crate::{ImportError, backup_file::is_backup_header, rejections::REJECTION_COLUMNS};
+pub(crate) use derived_ids::FormerReport;
 
 /// Longest row, and the length of the prefix in which a CSV header is searched.
 const MAX_ROW_BYTES: usize = 256 * 1024;
@@ -108,10 +109,8 @@ pub struct ParsedReport {
     pub(crate) has_former_device_form: bool,
     /// Whether one of those releases has saved the row under its ID, so that other content is no conflict.
     pub(crate) has_spelling_id: bool,
-    /// The derived ID under which release 0.3.0 saved the row with `skip_invalid`, if it differs.
-    pub former_report_id: Option<String>,
-    /// Whether `former_report_id` is also the ID of another row of the file.
-    pub(crate) is_former_id_shared: bool,
+    /// What earlier releases may have saved for the row with `skip_invalid`, without a cell that is valid now.
+    pub(crate) former_reports: Vec<FormerReport>,
     /// The derived IDs that releases up to 0.4.0 gave the row, if they misread its category or a time.
     pub misread_report_ids: Vec<String>,
     /// The derived IDs of the row if its identifier columns are read by their names, where `--column` chooses others.

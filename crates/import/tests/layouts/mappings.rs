@@ -188,9 +188,9 @@ fn a_marker_of_a_missing_reference_is_no_report_id() {
 fn a_device_pattern_replaces_the_inferred_format() {
     for (content, pattern, expected) in [
         (
-            "owner,device,case\nAnn,Front-Desk,C-17\nBo,Kiosk7,C-18\n",
+            "owner,device,case\nAnn,Front-Desk,C-17\nBo,Pixel7,C-18\n",
             ".+",
-            &["Front-Desk", "Kiosk7"][..],
+            &["Front-Desk", "Pixel7"][..],
         ),
         ("analyst,device\nAnn,471\nCyfanswm,12\n", r"\d{3}", &["471"]),
         (

@@ -396,3 +396,61 @@ async fn an_input_that_changes_after_its_check_stops_the_import() {
     assert!(matches!(result, Err(ImportError::Read(_))));
     assert_eq!(count_live_reports(&member), 0);
 }
+
+/// Imports `rows`, which have an email address and the column `column`, with `skip_invalid`.
+async fn import_leniently(client: &Client, column: &str, rows: &[&str]) -> ImportSummary {
+    let directory = TempDir::new().unwrap();
+    let job = ImportJob::new(&directory.path().join("rows.csv"), "m00".to_owned());
+    let rows = String::from_iter(rows.iter().map(|row| format!("{row},other,2024-01-05\n")));
+    let header = format!("email,{column},category,confirmed_at");
+    fs::write(&job.input_path, format!("{header}\n{rows}")).unwrap();
+    let options = ReadOptions {
+        skip_invalid: true,
+        columns: vec![format!("{column}={column}").parse().unwrap()],
+        ..ReadOptions::default()
+    };
+    let reader = ReportReader::open(&job.input_path, options).unwrap();
+    (import_file(client, reader, &job, |_, _, _| {}).await).unwrap()
+}
+
+#[tokio::test]
+async fn a_row_that_release_0_6_saved_without_a_cell_counts_once_and_stays_retracted() {
+    for (column, value) in [
+        ("cpf", "00031840296704"),
+        ("cnpj", "011222333000181"),
+        ("au_account", "062-000 1234-56789"),
+        ("br_account", "92702067 0100 35.048211.0-7"),
+    ] {
+        for email in ["payee@example.org", "payee@ya.ru"] {
+            let (former_row, row) = (format!("{email},"), format!("{email},{value}"));
+            let (client, member) = start_member().await;
+            import_leniently(&client, column, &[&former_row]).await;
+            let former_id = member.lock().reports.keys().next().unwrap().clone();
+            for live_count in [1, 0] {
+                let summary = import_leniently(&client, column, &[&row]).await;
+                assert_eq!(count_live_reports(&member), live_count, "{row}");
+                let cause = &summary.first_rejections[0].cause;
+                assert!(cause.contains("clear that cell"), "{cause}");
+                client.retract_report(&former_id).await.unwrap();
+            }
+
+            // The saved report is that of another row of the file.
+            let (client, member) = start_member().await;
+            import_leniently(&client, column, &[&former_row]).await;
+            let summary = import_leniently(&client, column, &[&former_row, &row]).await;
+            assert_eq!((count_live_reports(&member), summary.rejected_rows), (2, 0));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_device_that_may_be_a_model_or_a_list_needs_a_pattern() {
+    let (client, _member) = start_member().await;
+    for device in ["other", "TA-1234", "21A329", "R58M123ABCD ZY-2F4"] {
+        let content =
+            format!("type,value,category,confirmed_at\ndevice,{device},other,2024-01-05\n");
+        let (summary, rejected) = import_text(&client, content).await;
+        assert_eq!(summary.reports.created, 0, "{device}");
+        assert!(rejected.contains("--device-pattern"), "{rejected}");
+    }
+}
