@@ -11,3 +11,7 @@
 **Cost.** Such a request with an ID takes one lookup before its 422, and gets a provisional refusal while the committee is unreachable.
 
 **Test.** `a_retry_gets_the_answer_of_release_0_5_0_to_values_whose_validity_has_changed`.
+
+**Release 0.6.0.** The stricter rules after it gave its retries 422 or 409 in the same way, as their developer, a model, noted. Its rules are now tried first, which can take a second lookup. Its sums have today's format, so they count only if
+those rules skip no entry that is valid now: a corrected query cannot match then. `a_retry_gets_the_answer_of_release_0_6_0_to_a_value_that_is_now_invalid` shows it.
+The other direction is open: `known_issue_a_retry_conflicts_if_release_0_6_0_skipped_a_value_that_is_now_valid`.

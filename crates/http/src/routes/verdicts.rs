@@ -164,34 +164,52 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         Err(QueryError::Conflict)
     }
 
-    /// Returns the answer that release 0.5.0 has given, if it accepts other identifiers of the request than this release.
-    ///
-    /// An answer of this release does not count, since a corrected query could match the uncorrected one.
+    /// Returns the answer that release 0.6.0 or 0.5.0 has given, if it accepts other identifiers of the request than this release.
     async fn retry_under_former_rules(
         &self,
         body: &[u8],
         received_at: Instant,
     ) -> Option<Response> {
         let request: QueryRequest<&RawValue> = parse_json(body).ok()?;
+        if request.query_id.is_none() && request.payment_id.is_none() {
+            return None;
+        }
+        for rules in [Rules::Release0_6, Rules::Release0_5] {
+            if let Some(response) = self.retry_under_rules(&request, rules, received_at).await {
+                return Some(response);
+            }
+        }
+        None
+    }
+
+    async fn retry_under_rules(
+        &self,
+        request: &QueryRequest<&RawValue>,
+        rules: Rules,
+        received_at: Instant,
+    ) -> Option<Response> {
         let (mut skipped, mut now_skipped) = (Vec::new(), Vec::new());
-        let identifiers = normalize_query(&request, Rules::Release0_5, &mut skipped).ok()?;
-        let has_same_entries = normalize_query(&request, Rules::Current, &mut now_skipped).is_ok()
-            && (skipped.iter().map(|entry| entry.0)).eq(now_skipped.iter().map(|entry| entry.0));
-        if has_same_entries || (request.query_id.is_none() && request.payment_id.is_none()) {
+        let identifiers = normalize_query(request, rules, &mut skipped).ok()?;
+        let is_valid_now = normalize_query(request, Rules::Current, &mut now_skipped).is_ok();
+        let skips_valid_entry =
+            (skipped.iter()).any(|(index, _)| !now_skipped.iter().any(|entry| entry.0 == *index));
+        if is_valid_now && !skips_valid_entry && skipped.len() == now_skipped.len() {
             return None;
         }
         let query = ValidQuery {
             query_id: (self
                 .resolver
-                .resolve_query_id(&request, || self.backend.get_unix_ms()))
+                .resolve_query_id(request, || self.backend.get_unix_ms()))
             .ok()?,
             identifiers,
             deadline: validate_deadline(request.deadline_ms).ok()?,
             received_at,
             is_retry_only: true,
-            needs_former_format: true,
+            // Without a valid entry, a corrected query could match this release's answer to the
+            // uncorrected one. Only the answers of 0.5.0 differ from those in their format.
+            needs_former_format: skips_valid_entry || rules == Rules::Release0_5,
             requires_complete: false,
-            is_background: is_background(&request),
+            is_background: is_background(request),
         };
         let (query_id, is_background) = (query.query_id, query.is_background);
         let outcome = self.backend.query(query).await.ok()?;

@@ -114,3 +114,45 @@ async fn a_retry_gets_the_answer_of_release_0_5_0_to_values_whose_validity_has_c
         assert_eq!(node.send_request(ROUTE, &query).await.status, new_status);
     }
 }
+
+/// Stores the answer of release 0.6.0 to `d-17` and one more identifier, and sends the same request.
+async fn retry_query_of_release_0_6_0(
+    identifier_type: IdentifierType,
+    value: &str,
+    skips_invalid: bool,
+) -> (u16, Value) {
+    let node = TestNode::start_member().await;
+    let mut query = create_device_query("d-17", COMMITTEE_UNIX_MS);
+    query["skip_invalid"] = skips_invalid.into();
+    let identifiers = query["identifiers"].as_array_mut().unwrap();
+    identifiers.push(json!({"type": identifier_type, "value": value}));
+    let forms = [(IdentifierType::Device, "d-17"), (identifier_type, value)]
+        .map(|(identifier_type, value)| Rules::Release0_6.normalize(identifier_type, value, None));
+    *node.backend.decided_identifiers.lock() = Some(forms.into_iter().flatten().collect());
+    let reply = node.send_request(ROUTE, &query).await;
+    (reply.status, reply.parse_json())
+}
+
+#[tokio::test]
+async fn a_retry_gets_the_answer_of_release_0_6_0_to_a_value_that_is_now_invalid() {
+    for (identifier_type, value) in [
+        (IdentifierType::Device, "Firefox"),
+        (IdentifierType::Device, "device_id=fp_81aa20c4"),
+        (IdentifierType::Upi, "asXXXXao@okbank"),
+    ] {
+        for skips_invalid in [false, true] {
+            let (status, body) =
+                retry_query_of_release_0_6_0(identifier_type, value, skips_invalid).await;
+            assert_eq!(status, 200, "{value}");
+            assert!(body["identifiers"][1].get("verdict").is_some(), "{body}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retry got 409")]
+async fn known_issue_a_retry_conflicts_if_release_0_6_0_skipped_a_value_that_is_now_valid() {
+    let (status, _) =
+        retry_query_of_release_0_6_0(IdentifierType::Cpf, "00031840296704", true).await;
+    assert!(status == 200, "the retry got {status}");
+}
