@@ -152,23 +152,30 @@ public final class Pacs008Check {
                 .or(() -> inferProxyType(value, isPix))
                 .map(type -> new Identifier(type, value)))));
         for (String party : List.of("Cdtr", "UltmtCdtr")) {
-            BiConsumer<String, IdentifierType> addSource = (path, type) -> findText(transaction, party + "/" + path)
-                    .ifPresent(value -> sources.add(new Source(party + "/" + path, type, value)));
-            addSource.accept("Id/OrgId/LEI", IdentifierType.LEI);
-            addSource.accept("CtctDtls/EmailAdr", IdentifierType.EMAIL);
-            addSource.accept("CtctDtls/MobNb", IdentifierType.PHONE);
-            addSource.accept("CtctDtls/PhneNb", IdentifierType.PHONE);
-            for (String path : List.of("Id/OrgId/Othr/", "Id/PrvtId/Othr/")) {
-                String scheme = findText(transaction, party + "/" + path + "SchmeNm").orElse("");
-                if (scheme.equalsIgnoreCase("LEI")) {
-                    addSource.accept(path + "Id", IdentifierType.LEI);
-                } else if (isPix || scheme.equalsIgnoreCase("CPF") || scheme.equalsIgnoreCase("CNPJ")) {
-                    // This type takes both tax IDs.
-                    addSource.accept(path + "Id", IdentifierType.PIX);
+            BiConsumer<String, IdentifierType> addSources = (path, type) -> listTexts(transaction, party + "/" + path)
+                    .forEach(value -> sources.add(new Source(party + "/" + path, type, value)));
+            addSources.accept("Id/OrgId/LEI", IdentifierType.LEI);
+            addSources.accept("CtctDtls/EmailAdr", IdentifierType.EMAIL);
+            addSources.accept("CtctDtls/MobNb", IdentifierType.PHONE);
+            addSources.accept("CtctDtls/PhneNb", IdentifierType.PHONE);
+            for (String path : List.of(party + "/Id/OrgId/Othr", party + "/Id/PrvtId/Othr")) {
+                for (Element other : findElements(transaction, path)) {
+                    inferPartyIdType(other, isPix).ifPresent(type -> findText(other, "Id")
+                            .ifPresent(value -> sources.add(new Source(path + "/Id", type, value))));
                 }
             }
         }
         return sources;
+    }
+
+    private static Optional<IdentifierType> inferPartyIdType(Element other, boolean isPix) {
+        String scheme = findText(other, "SchmeNm").orElse("");
+        if (scheme.equalsIgnoreCase("LEI")) {
+            return Optional.of(IdentifierType.LEI);
+        }
+        // This type takes both tax IDs.
+        return Optional.of(IdentifierType.PIX)
+                .filter(type -> isPix || scheme.equalsIgnoreCase("CPF") || scheme.equalsIgnoreCase("CNPJ"));
     }
 
     /** A domestic account number is unique only together with its bank's clearing code. */
@@ -212,11 +219,23 @@ public final class Pacs008Check {
     }
 
     private static Optional<String> findText(Element parent, String path) {
-        Optional<Element> element = Optional.of(parent);
+        return listTexts(parent, path).stream().findFirst();
+    }
+
+    private static List<String> listTexts(Element parent, String path) {
+        return findElements(parent, path).stream()
+                .map(leaf -> leaf.getTextContent().strip())
+                .filter(text -> !text.isEmpty())
+                .toList();
+    }
+
+    /** Any element of the path may be repeated. */
+    private static List<Element> findElements(Element parent, String path) {
+        Stream<Element> elements = Stream.of(parent);
         for (String name : path.split("/")) {
-            element = element.flatMap(current -> findChildren(current, name).stream().findFirst());
+            elements = elements.flatMap(current -> findChildren(current, name).stream());
         }
-        return element.map(leaf -> leaf.getTextContent().strip()).filter(text -> !text.isEmpty());
+        return elements.toList();
     }
 
     private static List<Element> findChildren(Element parent, String name) {

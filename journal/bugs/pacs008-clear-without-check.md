@@ -11,3 +11,5 @@
 **Cost.** A creditor with a mistyped contact gets no verdict unless it is flagged.
 
 **Tests.** `test_the_example_clears_no_creditor_with_an_unchecked_identifier`.
+
+**Again.** The independent tester of files, a model, got `CLEAR` for a flagged LEI in a second `OrgId/Othr`, since the example read only the first child of each name. It now follows every child, and the same test has that case.

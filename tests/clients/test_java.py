@@ -86,6 +86,10 @@ def test_a_clear_proxy_does_not_clear_an_unsupported_account(run_example):
 CONTACT = "<CtctDtls><PhneNb>+44-2079460789</PhneNb></CtctDtls>"
 ACCOUNT = "<Id><Othr><Id>48120937</Id></Othr></Id>"
 LEI = "<Id><OrgId><LEI>506700GE1G29325QX363</LEI></OrgId></Id>"
+OTHER_IDS = (
+    "<Othr><Id>123456789</Id><SchmeNm><Cd>DUNS</Cd></SchmeNm></Othr>"
+    "<Othr><Id>506700GE1G29325QX363</Id><SchmeNm><Prtry>LEI</Prtry></SchmeNm></Othr>"
+)
 CLEARING_SYSTEM = "<ClrSysId><Cd>USABA</Cd></ClrSysId>"
 
 
@@ -93,6 +97,7 @@ CLEARING_SYSTEM = "<ClrSysId><Cd>USABA</Cd></ClrSysId>"
     ("replacements", "unchecked_element"),
     [
         ({CONTACT: LEI}, None),
+        ({CONTACT: f"<Id><OrgId>{OTHER_IDS}</OrgId></Id>"}, None),
         ({CONTACT + "</Cdtr>": f"</Cdtr><UltmtCdtr>{LEI}</UltmtCdtr>"}, None),
         ({ACCOUNT: ACCOUNT + "<Prxy><Id>payee.17@okbank</Id></Prxy>"}, None),
         ({"USABA": "AUBSB", "021000021": "062000", "xsd:pacs": "xsd:sct:pacs"}, None),
