@@ -10,6 +10,6 @@
 
 **Rejected.** Counts alone miss a customer who replaces another. All columns would list every flagged row whose balance has changed.
 
-**Cost.** One more pass over the result. A flagged row is listed as new if a column that rarely changes has changed in it.
+**Cost.** One more pass over the result. A flagged row can be [listed as new](screen-changes-list-unchanged-row.md) if a column that rarely changes has changed in it.
 
 **Tests.** `rows_with_one_key_are_told_apart_by_their_stable_columns`, `a_result_keeps_the_byte_order_mark_and_may_be_saved_by_a_spreadsheet`.

@@ -28,6 +28,8 @@ struct Node {
     forbidden_value: Option<String>,
     /// Whether every verdict would omit a member.
     lacks_member: bool,
+    may_include_expired: bool,
+    may_use_former_report_age: bool,
 }
 
 async fn answer_query(
@@ -100,8 +102,8 @@ async fn answer_query(
         members_counted: 3 + u16::from(is_complete),
         member_count: 4,
         is_complete,
-        may_include_expired: false,
-        may_use_former_report_age: false,
+        may_include_expired: node.may_include_expired,
+        may_use_former_report_age: node.may_use_former_report_age,
         identifiers: values.iter().map(create_entry).collect(),
     };
     node.answered_values
@@ -204,9 +206,9 @@ async fn every_row_gets_the_worst_verdict_of_its_identifiers() {
     assert_eq!(
         lines[..3],
         [
-            "line,input_Verdict,Email,IP,verdict,flagged_by,score_sum,flagged_types,error,key",
-            "2,'=1+1,ann@bank.example,8.8.8.8,clear,0,0,,,KEY",
-            "3,\"a, b\",MULE@bank.example,9.9.9.9,known_fraud,3,6,email ip,,KEY",
+            "line,input_Verdict,Email,IP,verdict,flagged_by,score_sum,flagged_types,error,key,caveats",
+            "2,'=1+1,ann@bank.example,8.8.8.8,clear,0,0,,,KEY,",
+            "3,\"a, b\",MULE@bank.example,9.9.9.9,known_fraud,3,6,email ip,,KEY,",
         ]
     );
     assert!(
@@ -219,7 +221,7 @@ async fn every_row_gets_the_worst_verdict_of_its_identifiers() {
     );
     assert_eq!(
         lines[5..],
-        ["6,e,,,invalid,,,,the row has no identifier,KEY"]
+        ["6,e,,,invalid,,,,the row has no identifier,KEY,"]
     );
     assert_eq!(fixture.node.lock().answered_values.len(), 4);
     assert_eq!(fs::read_dir(&fixture.directory).unwrap().count(), 2);
@@ -334,10 +336,10 @@ async fn changes_are_found_by_identifier_whatever_its_line_and_spelling() {
     assert_eq!(
         fixture.read_lines("changes.csv"),
         [
-            "line,email,verdict,flagged_by,score_sum,flagged_types,error,key,previous_verdict,previous_flagged_by",
-            "3,d@bank.example,suspicious,1,2,email,,KEY,,",
-            "4,c@bank.example,known_fraud,3,6,email,,KEY,known_fraud,2",
-            "5,b@bank.example,clear,0,0,,,KEY,suspicious,1",
+            "line,email,verdict,flagged_by,score_sum,flagged_types,error,key,caveats,previous_verdict,previous_flagged_by",
+            "3,d@bank.example,suspicious,1,2,email,,KEY,,,",
+            "4,c@bank.example,known_fraud,3,6,email,,KEY,,known_fraud,2",
+            "5,b@bank.example,clear,0,0,,,KEY,,suspicious,1",
         ]
     );
     assert_eq!(fixture.screen().await.unwrap().changed, Some(0));
@@ -452,4 +454,69 @@ async fn an_input_that_changes_after_its_check_stops_the_screening() {
     let result = screen_file(&fixture.client, reader, &fixture.job, |_| {}).await;
     assert!(matches!(result, Err(ImportError::Read(_))));
     assert!(!fixture.job.output_path.exists());
+}
+
+/// Returns the changes after the flagged one of 201 rows has changed from `earlier_row` to `later_row`.
+/// `format_cell` gives the last cell of each other row.
+async fn list_changes_among_many_rows(
+    format_cell: fn(usize) -> String,
+    earlier_row: &str,
+    later_row: &str,
+) -> Vec<String> {
+    let other_rows = String::from_iter(
+        (0..200).map(|index| format!("C-{index},u{index}@bank.example,{} ", format_cell(index))),
+    );
+    let [earlier_rows, later_rows] = [earlier_row, later_row].map(|row| other_rows.clone() + row);
+    list_changed_customers(&earlier_rows, &later_rows).await
+}
+
+#[tokio::test]
+async fn a_rare_change_of_a_date_an_amount_or_a_state_makes_no_row_new() {
+    type CellFormatter = fn(usize) -> String;
+    let columns: [(CellFormatter, _, _); 3] = [
+        (
+            |index| format!("{}-01-01", 1800 + index),
+            "2026-01-01",
+            "2026-02-01",
+        ),
+        (|index| format!("{index}.50"), "5.00", "6.00"),
+        (|_| "open".to_owned(), "open", "frozen"),
+    ];
+    for (format_cell, earlier, later) in columns {
+        let earlier_row = format!("M-1,MULE,{earlier}");
+        for (later_row, expected) in [
+            (format!("M-1,MULE,{later}"), &[][..]),
+            (format!("M-2,MULE,{earlier}"), &["M-2"]),
+        ] {
+            let changes = list_changes_among_many_rows(format_cell, &earlier_row, &later_row);
+            assert_eq!(changes.await, expected, "{later_row}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the row is listed as new")]
+async fn known_issue_a_rare_change_of_a_column_with_distinct_texts_makes_a_row_new() {
+    let format_cell = |index| format!("note-{index}");
+    let changes = list_changes_among_many_rows(format_cell, "M-1,MULE,a", "M-1,MULE,b").await;
+    assert!(changes.is_empty(), "the row is listed as new");
+}
+
+#[tokio::test]
+async fn the_caveats_of_a_verdict_are_in_its_rows_and_in_the_totals() {
+    let fixture = Fixture::start(&create_email_list(2), &[]).await;
+    fixture.node.lock().may_include_expired = true;
+    for (may_use_former_report_age, expected, former_age_count) in [
+        (false, "may_include_expired", 0),
+        (true, "may_include_expired may_use_former_report_age", 2),
+    ] {
+        fixture.node.lock().may_use_former_report_age = may_use_former_report_age;
+        let summary = fixture.screen().await.unwrap();
+        assert_eq!(summary.may_include_expired, 2);
+        assert_eq!(summary.may_use_former_report_age, former_age_count);
+        assert_eq!(
+            fixture.read_lines("result.csv")[1],
+            format!("2,user0@bank.example,clear,0,0,,,KEY,{expected}")
+        );
+    }
 }

@@ -1,7 +1,8 @@
 //! Lists the rows of a result that differ from an earlier result.
 //!
 //! Rows of different customers can have the same identifiers, and so the same key. The other columns tell
-//! them apart, except those whose values change between screenings, such as a balance.
+//! them apart, except those whose values change between screenings, such as a balance. If some of them can
+//! name a customer, only those count.
 
 use std::{
     collections::BTreeMap,
@@ -9,10 +10,12 @@ use std::{
     hash::{BuildHasher, Hash},
     io::{BufReader, Read, Write},
     path::{Path, PathBuf},
+    sync::LazyLock,
 };
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use foldhash::{HashMap, quality::FixedState};
+use foldhash::{HashMap, HashSet, quality::FixedState};
+use regex::Regex;
 
 use super::results::{PREVIOUS_COLUMNS, write_record};
 use crate::{AtomicFile, ImportError, read::RecordReader};
@@ -27,6 +30,17 @@ const MAX_COMPARED_COLUMNS: usize = 16;
 const SAMPLE_KEYS: usize = 1_000;
 /// A column tells rows apart if at most one in this many rows has a new value, or only one row.
 const ROWS_PER_CHANGE: usize = 50;
+/// A column can name customers if it has at least one distinct value for this many rows.
+const MAX_ROWS_PER_CUSTOMER: usize = 20;
+
+/// Matches an empty cell, a date, a timestamp and a decimal amount.
+static DATE_OR_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
+    let date = r"(?:[0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})(?:[T ][0-9]{1,2}:.*)?";
+    Regex::new(&format!(
+        r"^(?:{date}|'?[-+]?[0-9][0-9,. ]*[.,][0-9]{{2}})?$"
+    ))
+    .expect("the pattern is valid")
+});
 
 fn compute_hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
@@ -129,33 +143,45 @@ fn open_records(
     Ok(RecordReader::new(BufReader::new(text), delimiter))
 }
 
-/// The cell hashes of the rows with the lowest keys, or `None` for a key that several rows have.
+/// The rows with the lowest keys.
 #[derive(Default)]
-struct KeySample(BTreeMap<String, Option<Vec<u64>>>);
+struct KeySample {
+    /// The cell hashes by key, or `None` for a key that several rows have.
+    rows: BTreeMap<String, Option<Vec<u64>>>,
+    /// The positions of the compared columns that have had a value other than a date or an amount.
+    text_columns: HashSet<usize>,
+}
 
 impl KeySample {
     fn add_row(&mut self, row: &ResultRow) {
-        if let Some(hashes) = self.0.get_mut(row.key) {
+        if let Some(hashes) = self.rows.get_mut(row.key) {
             *hashes = None;
-        } else if self.0.len() < SAMPLE_KEYS
+        } else if self.rows.len() < SAMPLE_KEYS
             || self
-                .0
+                .rows
                 .keys()
                 .next_back()
                 .is_some_and(|last| row.key < last.as_str())
         {
-            self.0.insert(row.key.to_owned(), Some(row.hash_cells()));
+            self.rows.insert(row.key.to_owned(), Some(row.hash_cells()));
+            for (position, index) in row.column_indexes.iter().enumerate() {
+                if !self.text_columns.contains(&position)
+                    && !DATE_OR_AMOUNT.is_match(row.cells[*index].trim())
+                {
+                    self.text_columns.insert(position);
+                }
+            }
         }
-        if self.0.len() > SAMPLE_KEYS {
-            self.0.pop_last();
+        if self.rows.len() > SAMPLE_KEYS {
+            self.rows.pop_last();
         }
     }
 
     /// Returns the positions, among `column_count` compared columns, of those that rarely differ in `later`.
     fn find_stable_columns(&self, later: &Self, column_count: usize) -> Vec<usize> {
         let pairs = Vec::from_iter(
-            (self.0.iter())
-                .filter_map(|(key, hashes)| hashes.as_ref().zip(later.0.get(key)?.as_ref())),
+            (self.rows.iter())
+                .filter_map(|(key, hashes)| hashes.as_ref().zip(later.rows.get(key)?.as_ref())),
         );
         let is_stable = |index: &usize| {
             let changes = pairs
@@ -164,6 +190,22 @@ impl KeySample {
             changes.count() <= (pairs.len() / ROWS_PER_CHANGE).max(1)
         };
         (0..column_count).filter(is_stable).collect()
+    }
+
+    /// Returns those of the positions `columns` that can name a customer, or all if none can.
+    fn select_identifying_columns(&self, columns: Vec<usize>) -> Vec<usize> {
+        let rows = Vec::from_iter(self.rows.values().flatten());
+        let can_name_customer = |position: &usize| {
+            let values = HashSet::from_iter(rows.iter().map(|hashes| hashes[*position]));
+            self.text_columns.contains(position)
+                && values.len() * MAX_ROWS_PER_CUSTOMER >= rows.len()
+        };
+        let identifying = Vec::from_iter(columns.iter().copied().filter(can_name_customer));
+        if identifying.is_empty() {
+            columns
+        } else {
+            identifying
+        }
     }
 }
 
@@ -222,10 +264,11 @@ impl EarlierResult {
             Ok(())
         })?;
         let stable_columns = self.sample.find_stable_columns(&sample, self.columns.len());
+        let identifying_columns = sample.select_identifying_columns(stable_columns);
         let identify_row = |key: &str, hashes: &[u64]| {
             compute_hash((
                 key,
-                Vec::from_iter(stable_columns.iter().map(|index| hashes[*index])),
+                Vec::from_iter(identifying_columns.iter().map(|index| hashes[*index])),
             ))
         };
         // If rows that nothing tells apart have become more, any of them may be the new one.

@@ -117,6 +117,10 @@ pub struct ScreenSummary {
     pub known_fraud: u64,
     /// The rows without a verdict.
     pub invalid: u64,
+    /// The rows of which a verdict says `may_include_expired`.
+    pub may_include_expired: u64,
+    /// The rows of which a verdict says `may_use_former_report_age`.
+    pub may_use_former_report_age: u64,
     /// The rows that differ from the earlier result, if there is one.
     pub changed: Option<u64>,
     /// The last line that an earlier run completed.

@@ -20,16 +20,24 @@ const MAX_BACKOFF: Duration = Duration::from_secs(3);
 /// How long no query may succeed before the progress names the cause.
 const STALL_NOTICE_DELAY: Duration = Duration::from_secs(5);
 
+/// The result of one identifier, and the caveats of its verdict.
+#[derive(Clone, Copy)]
+pub(super) struct Answer {
+    pub result: IdentifierResult,
+    pub may_include_expired: bool,
+    pub may_use_former_report_age: bool,
+}
+
 /// Consecutive rows with the results of their identifiers.
 pub(super) struct Block {
     pub rows: Vec<IdentifierRow>,
     /// Sorted by identifier.
-    results: Vec<(NormalizedIdentifier, IdentifierResult)>,
+    results: Vec<(NormalizedIdentifier, Answer)>,
 }
 
 impl Block {
-    /// Returns the result of an identifier of one of the rows.
-    pub fn get_result(&self, identifier: &NormalizedIdentifier) -> IdentifierResult {
+    /// Returns the answer for an identifier of one of the rows.
+    pub fn get_answer(&self, identifier: &NormalizedIdentifier) -> Answer {
         let index = self
             .results
             .binary_search_by(|entry| entry.0.cmp(identifier));
@@ -96,7 +104,7 @@ impl Querier {
     async fn query_identifiers(
         &self,
         identifiers: &[&NormalizedIdentifier],
-    ) -> Result<Vec<(NormalizedIdentifier, IdentifierResult)>, ImportError> {
+    ) -> Result<Vec<(NormalizedIdentifier, Answer)>, ImportError> {
         let _permit = self.permits.acquire().await;
         // Each call gets a new query ID, so a final refusal is repeated too.
         let request = QueryRequest {
@@ -123,7 +131,7 @@ impl Querier {
         &self,
         response: Result<QueryResponse, ClientError>,
         identifier_count: usize,
-    ) -> Result<Option<Vec<IdentifierResult>>, ImportError> {
+    ) -> Result<Option<Vec<Answer>>, ImportError> {
         let mut state = self.state.lock();
         state.has_reached_node |= !matches!(
             response,
@@ -132,7 +140,11 @@ impl Querier {
         let cause = match response {
             Ok(QueryResponse::Verdict(verdict)) if verdict.is_complete => {
                 let entries = verdict.identifiers.iter();
-                let results = Vec::from_iter(entries.filter_map(|entry| entry.get_result().copied()));
+                let results = Vec::from_iter(entries.filter_map(|entry| entry.get_result()).map(|result| Answer {
+                    result: *result,
+                    may_include_expired: verdict.may_include_expired,
+                    may_use_former_report_age: verdict.may_use_former_report_age,
+                }));
                 if results.len() != identifier_count {
                     return Err(ImportError::VerdictCountMismatch { expected: identifier_count, actual: results.len() });
                 }

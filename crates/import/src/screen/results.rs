@@ -10,18 +10,22 @@ use std::{
 use encoding_rs::{Encoding, UTF_8};
 use nilhaven_api::Verdict;
 
-use super::{ScreenSummary, querier::Block};
+use super::{
+    ScreenSummary,
+    querier::{Answer, Block},
+};
 use crate::{ImportError, ReadOptions, read::IdentifierRow, spreadsheet::format_cell};
 
 const LINE_COLUMN: &str = "line";
 /// The columns after those of the input.
-const RESULT_COLUMNS: [&str; 6] = [
+const RESULT_COLUMNS: [&str; 7] = [
     "verdict",
     "flagged_by",
     "score_sum",
     "flagged_types",
     "error",
     "key",
+    "caveats",
 ];
 /// The columns that a file of changes adds.
 pub(super) const PREVIOUS_COLUMNS: [&str; 2] = ["previous_verdict", "previous_flagged_by"];
@@ -118,11 +122,12 @@ impl ResultWriter {
     ) -> Result<u64, ImportError> {
         let mut last_line = 0;
         for row in &block.rows {
-            let results = Vec::from_iter(
+            let answers = Vec::from_iter(
                 row.identifiers
                     .iter()
-                    .map(|identifier| block.get_result(identifier)),
+                    .map(|identifier| block.get_answer(identifier)),
             );
+            let results = Vec::from_iter(answers.iter().map(|answer| answer.result));
             let worst = (results.iter())
                 .max_by_key(|result| (result.verdict, result.flagged_by, result.score_sum))
                 // The invalid identifier may be the flagged one.
@@ -151,6 +156,7 @@ impl ResultWriter {
                 &flagged_types.join(" "),
                 row.error.as_deref().unwrap_or_default(),
                 &compute_key(row),
+                &record_caveats(&answers, summary).join(" "),
             ];
             let line = row.line.to_string();
             // A defective row may have more or fewer cells than the header.
@@ -178,6 +184,20 @@ impl ResultWriter {
         };
         sync().map_err(ImportError::for_file(&self.path))
     }
+}
+
+/// Returns the names of the caveats that one of a row's `answers` has, and counts them in `summary`.
+fn record_caveats(answers: &[Answer], summary: &mut ScreenSummary) -> Vec<&'static str> {
+    let mut names = Vec::new();
+    if answers.iter().any(|answer| answer.may_include_expired) {
+        summary.may_include_expired += 1;
+        names.push("may_include_expired");
+    }
+    if (answers.iter()).any(|answer| answer.may_use_former_report_age) {
+        summary.may_use_former_report_age += 1;
+        names.push("may_use_former_report_age");
+    }
+    names
 }
 
 /// Returns a text that depends only on the valid identifiers of `row`, and on whether it has an error. It starts with a letter, so that no

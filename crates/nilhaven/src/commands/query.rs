@@ -160,11 +160,13 @@ fn format_response(request: &QueryRequest, response: &QueryResponse) -> anyhow::
 
 fn format_headline(verdict: &VerdictResponse) -> String {
     let (responders, minimum) = (verdict.responders, verdict.min_responders);
-    let name = get_verdict_name(verdict.verdict);
-    let name = match verdict.may_use_former_report_age {
-        true => format!("{name}, possibly by a former maximum report age"),
-        false => name.to_owned(),
-    };
+    let mut name = get_verdict_name(verdict.verdict).to_owned();
+    if verdict.may_include_expired {
+        name += ", possibly with expired reports";
+    }
+    if verdict.may_use_former_report_age {
+        name += ", possibly by a former maximum report age";
+    }
     if verdict.is_complete {
         return format!("{name} ({responders} responders, minimum {minimum})");
     }
@@ -229,6 +231,15 @@ mod tests {
         assert_eq!(
             format_headline(&verdict),
             "clear, possibly by a former maximum report age (4 responders, minimum 4)"
+        );
+        let verdict = VerdictResponse {
+            may_include_expired: true,
+            may_use_former_report_age: false,
+            ..verdict
+        };
+        assert_eq!(
+            format_headline(&verdict),
+            "clear, possibly with expired reports (4 responders, minimum 4)"
         );
     }
 

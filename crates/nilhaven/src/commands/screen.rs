@@ -153,6 +153,17 @@ fn format_output(output: &ScreenOutput) -> String {
         "verdicts: {} clear, {} suspicious, {} known_fraud, {} invalid",
         summary.clear, summary.suspicious, summary.known_fraud, summary.invalid
     ));
+    for (count, caveat) in [
+        (summary.may_include_expired, "with expired reports"),
+        (
+            summary.may_use_former_report_age,
+            "by a former maximum report age",
+        ),
+    ] {
+        if count > 0 {
+            lines.push(format!("verdicts possibly {caveat}: {count}"));
+        }
+    }
     if let Some((count, path)) = summary.changed.zip(output.changes_file) {
         lines.push(format!(
             "changed rows: {count}, listed in {}",
