@@ -30,12 +30,35 @@ pub struct PurgeResponse {
 pub struct RetractionRestore {
     /// IDs that a backup lists as retracted.
     pub report_ids: Vec<String>,
+    /// Further IDs, which a purge has retracted. A report that [is newer](PurgedRevision::is_replaced_by) stays.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub purges: Vec<PurgedRevision>,
+}
+
+/// The revision of a report that a purge has erased.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PurgedRevision {
+    /// The report's ID.
+    pub report_id: String,
+    /// Its revision.
+    pub revision: u64,
+    /// Its expiry, as a Unix time.
+    pub expires_at_ms: i64,
+}
+
+impl PurgedRevision {
+    /// Returns whether a report with this ID, `revision` and `expires_at_ms` is a write that the purge has not seen.
+    pub fn is_replaced_by(&self, revision: u64, expires_at_ms: Option<i64>) -> bool {
+        revision > self.revision
+            || (revision == self.revision && expires_at_ms != Some(self.expires_at_ms))
+    }
 }
 
 /// The answer to `POST /v1/retraction-restores`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetractionRestoreReceipt {
-    /// Number of IDs in the request. All are retracted, now or before.
+    /// Number of the request's IDs that are retracted, now or before. Only a purge can spare one.
     pub retracted: u64,
 }
 

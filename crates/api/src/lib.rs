@@ -54,8 +54,8 @@ pub use dispute::{
 };
 pub use dispute_backup::{DisputeBackupPage, DisputeRestoreReceipt, EncryptedDisputes};
 pub use erasure::{
-    CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, RetractionRestore,
-    RetractionRestoreReceipt, TimeConfirmationReceipt, TimeConfirmationRequest,
+    CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, PurgedRevision,
+    RetractionRestore, RetractionRestoreReceipt, TimeConfirmationReceipt, TimeConfirmationRequest,
 };
 pub use explanation::{PaymentReference, QueryAttempt, QueryExplanation};
 pub use fault::{Fault, FaultCause};

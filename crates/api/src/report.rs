@@ -485,6 +485,9 @@ pub struct ReportPage {
     /// The retracted IDs in the range of this page of an export.
     #[serde(default)]
     pub retracted_ids: Vec<String>,
+    /// Those of `retracted_ids` that only a purge has retracted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub purges: Vec<crate::PurgedRevision>,
     /// The `after` parameter of the next page, or `None` at the end.
     pub next_after: Option<String>,
     /// In an export with `token_proofs=true`, one opaque string for each of `reports`.

@@ -340,6 +340,18 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         }
     }
 
+    /// Like [`Self::restore_retractions`], for purges. Returns the number of newer reports, which stay.
+    fn restore_purges(
+        &self,
+        _purges: Vec<nilhaven_api::PurgedRevision>,
+    ) -> impl Future<Output = Result<usize, ReportError>> + Send {
+        async {
+            Err(ReportError::NotSaved(
+                "this backend restores no purges".to_owned(),
+            ))
+        }
+    }
+
     /// Durably starts a new history if the store is behind. Returns whether it was.
     /// With `generation_id`, returns whether the store has that ID, and changes no other.
     fn accept_loss(
@@ -614,6 +626,8 @@ pub struct SavedReport {
     pub service_levels: Vec<u8>,
     /// See [`nilhaven_api::ReportRecord::suspended_identifiers`].
     pub suspended_identifiers: Vec<nilhaven_api::Identifier>,
+    /// See [`nilhaven_api::ReportPage::purges`].
+    pub purge: Option<nilhaven_api::PurgedRevision>,
 }
 
 /// A read failed for now, with the given cause.

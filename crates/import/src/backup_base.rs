@@ -44,6 +44,7 @@ impl LineCursor {
             return match serde_json::from_slice(&bytes) {
                 Ok(Entry::Report(entry)) => Ok(Some((entry.report.report_id, bytes))),
                 Ok(Entry::Retracted(report_id)) => Ok(Some((report_id, bytes))),
+                Ok(Entry::Purged(purge)) => Ok(Some((purge.report_id, bytes))),
                 _ => Err(create_damage_error(
                     line,
                     "expected a report or a retraction",

@@ -9,7 +9,9 @@ use std::{
 };
 
 use jiff::Timestamp;
-use nilhaven_api::{AuditEntry, AuditPosition, EncryptedDisputes, StatisticsRestore};
+use nilhaven_api::{
+    AuditEntry, AuditPosition, EncryptedDisputes, PurgedRevision, StatisticsRestore,
+};
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::{DataKey, DataKeyId, StorageKeys};
 use serde::{Deserialize, Serialize};
@@ -74,6 +76,8 @@ pub(crate) enum Entry {
     Report(Box<BackupReport>),
     /// The ID of a retracted report, whose content is not kept.
     Retracted(String),
+    /// A retraction that only a purge has made. It is new in version 4.
+    Purged(PurgedRevision),
     /// These lines follow all reports. A differential backup has all of them too.
     Disputes(EncryptedDisputes),
     /// These lines follow the disputes, in the order of the rows' keys.
@@ -99,6 +103,7 @@ impl LineKind {
     pub fn from_line(bytes: &[u8]) -> Self {
         let prefixes = [
             (&br#"{"retracted""#[..], Self::Retraction),
+            (br#"{"purged""#, Self::Retraction),
             (br#"{"disputes""#, Self::Disputes),
             (br#"{"statistics""#, Self::Statistics),
             (br#"{"audit""#, Self::Audit),

@@ -126,7 +126,9 @@ impl Segment {
             if let Entry::Report(entry) = entry {
                 let key = (entry.report.report_id, entry.report.revision);
                 self.report_lines.insert(key, line);
-            } else if let Entry::Retracted(report_id) = entry {
+            } else if let Entry::Retracted(report_id)
+            | Entry::Purged(nilhaven_api::PurgedRevision { report_id, .. }) = entry
+            {
                 let keys = (report_id.clone(), 0)..=(report_id.clone(), u64::MAX);
                 (self.report_lines.extract_if(keys, |_, _| true)).for_each(drop);
                 self.report_lines.insert((report_id, 0), line);

@@ -15,6 +15,7 @@ use crate::{
     backup_file::{BackupFile, BackupReader, Entry, LineKind},
     backup_statistics::{RowCursor, RowKey},
     backup_tokens::TokenLine,
+    restore_purges::is_purge_replaced,
 };
 
 /// An orphaned differential backup stays restorable for a year of daily full ones.
@@ -26,6 +27,8 @@ struct ReportCursor {
     kind: LineKind,
     /// The next ID, with its report unless it is retracted.
     next: Option<(String, Option<ReportRequest>)>,
+    /// What a purge has erased under that ID.
+    purge: Option<nilhaven_api::PurgedRevision>,
 }
 
 impl ReportCursor {
@@ -34,17 +37,20 @@ impl ReportCursor {
             reader: BackupReader::open(file)?,
             kind,
             next: None,
+            purge: None,
         };
         cursor.read_next_entry()?;
         Ok(cursor)
     }
 
     fn read_next_entry(&mut self) -> Result<(), ImportError> {
+        self.purge = None;
         self.next = match self.reader.read_unverified_entry(self.kind)? {
             Some(Entry::Report(entry)) => {
                 Some((entry.report.report_id.clone(), Some(entry.report)))
             }
             Some(Entry::Retracted(report_id)) => Some((report_id, None)),
+            Some(Entry::Purged(purge)) => Some((self.purge.insert(purge).report_id.clone(), None)),
             _ => None,
         };
         Ok(())
@@ -139,6 +145,10 @@ impl PreviousBackup {
             while let Some((report_id, saved)) = self.cursors[index].next.take_if(is_in_range) {
                 match (reports.get(&report_id), saved) {
                     (Some(None), _) => {}
+                    // No restore would repeat that purge.
+                    (Some(Some(present)), None)
+                        if (self.cursors[index].purge.as_ref())
+                            .is_some_and(|purge| is_purge_replaced(purge, present)) => {}
                     (Some(Some(present)), Some(saved)) => self.check_revision(present, &saved)?,
                     _ => {
                         let path = self.file.path.clone();

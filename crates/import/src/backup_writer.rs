@@ -59,7 +59,12 @@ pub(crate) fn list_entries(
             ReportState::Retracted => Entry::Retracted(record.report.report_id),
             _ => Entry::Report(Box::new(BackupReport::new(record, proof))),
         });
-    entries.chain(page.retracted_ids.into_iter().map(Entry::Retracted))
+    // Both lists are in the order of the IDs.
+    let mut purges = page.purges.into_iter().peekable();
+    entries.chain(page.retracted_ids.into_iter().map(move |report_id| {
+        let purge = purges.next_if(|purge| purge.report_id == report_id);
+        purge.map_or(Entry::Retracted(report_id), Entry::Purged)
+    }))
 }
 
 pub(crate) struct BackupWriter<W> {

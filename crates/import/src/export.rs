@@ -4,7 +4,8 @@ use std::{io::Write, pin::pin};
 
 use futures::{Stream, TryStreamExt};
 use nilhaven_api::{
-    FIRST_REVISION, ReportPage, ReportRequest, ReportState, Role, limits::MAX_PAGE_REPORTS,
+    FIRST_REVISION, ReportPage, ReportRecord, ReportRequest, ReportState, Role,
+    limits::MAX_PAGE_REPORTS,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
@@ -127,20 +128,31 @@ pub(crate) async fn stream_pages(
     ))
 }
 
-/// Writes every report that is not retracted, and returns their number. CSV has one row per
+/// What an export has written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ExportSummary {
+    /// The number of reports.
+    pub report_count: u64,
+    /// How many of those have a suspended identifier, which the export does not show.
+    pub suspended_count: u64,
+}
+
+/// Writes every report that is not retracted. CSV has one row per
 /// identifier. `on_progress` gets the number so far.
 pub async fn export_reports(
     client: &Client,
     format: Format,
     output: &mut impl Write,
     mut on_progress: impl FnMut(u64),
-) -> Result<u64, ImportError> {
+) -> Result<ExportSummary, ImportError> {
     let mut pages = pin!(stream_pages(client, false).await?);
     if format == Format::Csv {
         writeln!(output, "{}", CSV_HEADER.join(",")).map_err(ImportError::Write)?;
     }
-    let mut report_count = 0;
+    let mut summary = ExportSummary::default();
     while let Some(page) = pages.try_next().await? {
+        let is_suspended = |record: &&ReportRecord| !record.suspended_identifiers.is_empty();
+        summary.suspended_count += page.reports.iter().filter(is_suspended).count() as u64;
         let records = page
             .reports
             .into_iter()
@@ -152,11 +164,11 @@ pub async fn export_reports(
                 write_json_line(output, &ExportedLine::from(report.clone()))
             })?,
         }
-        report_count += reports.len() as u64;
-        on_progress(report_count);
+        summary.report_count += reports.len() as u64;
+        on_progress(summary.report_count);
     }
     output.flush().map_err(ImportError::Write)?;
-    Ok(report_count)
+    Ok(summary)
 }
 
 fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io::Result<()> {

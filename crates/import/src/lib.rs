@@ -29,6 +29,7 @@ mod restore;
 mod restore_budget;
 mod restore_entries;
 mod restore_plan;
+mod restore_purges;
 mod restore_revisions;
 mod screen;
 mod spreadsheet;
@@ -39,7 +40,7 @@ pub use backup::{BackupEncryption, BackupOptions, BackupSummary, create_backup, 
 pub use backup_file::BACKUP_VERSION;
 pub use backup_follow::{FollowEvent, follow_backup};
 pub use error::ImportError;
-pub use export::export_reports;
+pub use export::{ExportSummary, export_reports};
 pub use import::{ImportJob, ImportSummary, import_file};
 pub use output::AtomicFile;
 pub use read::{

@@ -253,11 +253,15 @@ impl RestoreAttempt<'_> {
         let mut summary = RestoreSummary::default();
         for (file, kinds) in self.plan.list_report_passes() {
             let results = stream_lines(file, kinds)?
-                .map(|lines| async { self.restore_batch(file, lines?).await })
+                .map(|lines| async {
+                    let lines = lines?;
+                    let line_count = lines.len() as u64;
+                    Ok::<_, ImportError>((self.restore_batch(file, lines).await?, line_count))
+                })
                 .buffer_unordered(self.concurrency);
             let mut results = pin!(results);
-            while let Some((outcomes, retraction_count)) = results.try_next().await? {
-                on_progress(outcomes.len() as u64 + retraction_count);
+            while let Some(((outcomes, retraction_count), line_count)) = results.try_next().await? {
+                on_progress(line_count);
                 summary.retractions += retraction_count;
                 for (report_id, outcome) in outcomes {
                     summary.reports.add_outcome(outcome);
@@ -287,14 +291,17 @@ impl RestoreAttempt<'_> {
             token_proofs,
             retracted_ids,
             omitted,
+            mut purges,
             levels,
         } = (tokio::task::spawn_blocking(parse_lines).await).expect("the parser panicked")?;
-        let retraction_count = retracted_ids.len() as u64;
-        if retraction_count > 0 {
+        purges.retain(|purge| !self.plan.replaced_purges.contains(purge));
+        let mut retraction_count = 0;
+        if !retracted_ids.is_empty() || !purges.is_empty() {
             let restore = RetractionRestore {
                 report_ids: retracted_ids,
+                purges,
             };
-            uploader.client.restore_retractions(&restore).await?;
+            retraction_count = (uploader.client.restore_retractions(&restore).await?).retracted;
         }
         let report_ids = Vec::from_iter(reports.iter().map(|report| report.report_id.clone()));
         let outcomes = uploader.upload_reports(reports, token_proofs).await?;

@@ -24,6 +24,7 @@ pub(crate) struct Entries {
     /// One for each report.
     pub token_proofs: Vec<TokenProof>,
     pub retracted_ids: Vec<String>,
+    pub purges: Vec<nilhaven_api::PurgedRevision>,
     /// The reports that are left out, because another line replaces them.
     pub omitted: Vec<(String, ReportOutcome)>,
     pub levels: Vec<ServiceLevel>,
@@ -67,6 +68,9 @@ pub(crate) fn parse_entries(
             }),
             Ok(Entry::Retracted(id)) => {
                 validate_report_id(&id).map(|()| entries.retracted_ids.push(id))
+            }
+            Ok(Entry::Purged(purge)) => {
+                validate_report_id(&purge.report_id).map(|()| entries.purges.push(purge))
             }
             _ => {
                 return Err(create_damage_error(

@@ -2,10 +2,13 @@
 
 use std::{collections::HashSet, sync::Arc};
 
+use nilhaven_api::PurgedRevision;
+
 use crate::{
     ImportError,
     backup_file::{BackupFile, BackupReader, Entry, LineKind, parse_entry},
     backup_tokens::TokenLine,
+    restore_purges::find_replaced_purges,
     restore_revisions::RevisionSelection,
 };
 
@@ -22,6 +25,8 @@ pub(crate) struct RestorePlan {
     /// Whether the full backup has replaced the base of the other file, and so is newer than that.
     is_base_newer: bool,
     pub revisions: Arc<RevisionSelection>,
+    /// The purges whose reports a later history has renewed.
+    pub replaced_purges: HashSet<PurgedRevision>,
     /// The tokens and revocations of all files.
     pub token_line: Option<TokenLine>,
     /// The number of reports and retractions.
@@ -42,6 +47,9 @@ impl RestorePlan {
                 }
             }
         }
+        let mut oldest_first = Vec::from_iter(&files);
+        oldest_first.rotate_left(is_base_newer.into());
+        let replaced_purges = find_replaced_purges(&oldest_first)?;
         let (mut verified_files, mut entry_count) = (Vec::new(), 0);
         let mut token_line: Option<TokenLine> = None;
         for file in files {
@@ -74,6 +82,7 @@ impl RestorePlan {
             files: verified_files,
             is_base_newer,
             revisions: revisions.into(),
+            replaced_purges,
             token_line,
             entry_count,
         })

@@ -181,7 +181,11 @@ fn visit_versions(entry: &Entry, mut visit: impl FnMut(Key, u64, &dyn Fn() -> Ve
                 }
             }
         }
-        Entry::Retracted(_) | Entry::Disputes(_) | Entry::Audit(_) | Entry::Blake3(_) => {}
+        Entry::Retracted(_)
+        | Entry::Purged(_)
+        | Entry::Disputes(_)
+        | Entry::Audit(_)
+        | Entry::Blake3(_) => {}
     }
 }
 

@@ -2,13 +2,14 @@
 
 use std::io;
 
-use nilhaven_api::{AuditEntry, AuditPosition, NormalizedIdentifier};
+use nilhaven_api::{AuditEntry, AuditPosition, NormalizedIdentifier, PurgedRevision};
 use nilhaven_crypto::Token;
 
 use crate::codec::decode;
 use crate::error::{StoreError, Unavailability};
-use crate::raft_types::Operation;
+use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::HistoryError;
+use crate::report::validate_report_id;
 use crate::storage::audit_restore::RestoredAuditEntry;
 use crate::storage::dispute_backup::SavedDispute;
 use crate::storage::state::State;
@@ -67,7 +68,18 @@ impl Store {
                 report_id,
                 checksum,
             });
-        self.write_restored_rows(operations.collect()).await
+        self.write_restored_rows(operations.collect())
+            .await
+            .map(drop)
+    }
+
+    /// Repeats the `purges` of a backup, and returns the number of newer reports that they have spared.
+    pub async fn restore_purges(&self, purges: Vec<PurgedRevision>) -> Result<usize, StoreError> {
+        (purges.iter().enumerate())
+            .try_for_each(|(position, purge)| validate_report_id(&purge.report_id, position))?;
+        let operations = purges.into_iter().map(Operation::RestorePurge).collect();
+        let outcomes = self.write_restored_rows(operations).await?.into_iter();
+        Ok((outcomes.filter(|outcome| *outcome == Outcome::Applied(false))).count())
     }
 
     /// Appends those of `entries` that the audit log lacks, in order. Repeating the call is safe.
@@ -75,7 +87,9 @@ impl Store {
         let entries = entries.into_iter().map(RestoredAuditEntry::from_entry);
         let operations = entries.map(|entry| Some(Operation::RestoreAuditEntry(entry?.into())));
         let operations: Option<_> = operations.collect();
-        (self.write_restored_rows(operations.ok_or(Unavailability::InvalidMessage)?)).await
+        (self.write_restored_rows(operations.ok_or(Unavailability::InvalidMessage)?))
+            .await
+            .map(drop)
     }
 
     /// Returns whether the audit log has the entry at `position`, has restored it, or may have pruned it.
@@ -96,13 +110,15 @@ impl Store {
         .await
     }
 
-    async fn write_restored_rows(&self, operations: Vec<Operation>) -> Result<(), StoreError> {
+    async fn write_restored_rows(
+        &self,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<Outcome>, StoreError> {
         let (node, queue) = (&self.inner.node, &self.inner.imports);
-        match self.check_history() {
-            _ if operations.is_empty() => return Ok(()),
+        Ok(match self.check_history() {
+            _ if operations.is_empty() => Vec::new(),
             Err(HistoryError::Behind) => self.write_while_behind(operations.into_iter()).await?,
             _ => queue.write(node, operations.into_iter(), true).await?,
-        };
-        Ok(())
+        })
     }
 }

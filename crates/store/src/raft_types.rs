@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nilhaven_api::{
-    Approval, ApprovalOutcome, AuditPosition, LevelChange, ScopeSet, StatisticsRow, TokenError,
+    Approval, ApprovalOutcome, AuditPosition, LevelChange, PurgedRevision, ScopeSet, StatisticsRow,
+    TokenError,
 };
 use nilhaven_scoring::ScorerSettings;
 use openraft::alias;
@@ -211,6 +212,8 @@ pub(crate) enum Operation {
     DropInheritedApprovals,
     /// Like [`Self::SetApproval`], which only logs of earlier releases have, but a delayed grant is refused.
     ChangeApproval(Approval),
+    /// Repeats the purge of a backup, also for an unknown ID, unless the report is newer.
+    RestorePurge(PurgedRevision),
 }
 
 impl Operation {
@@ -222,6 +225,7 @@ impl Operation {
             | Self::Retokenize(report) => report.estimate_bytes(),
             Self::Retract { report_id } => report_id.len() + 4,
             Self::Purge { report_id, .. } => report_id.len() + 24,
+            Self::RestorePurge(purge) => purge.report_id.len() + 24,
             Self::ChangeLevel(change) => change.report_id.len() + 16,
             Self::Dispute(change) => change.estimate_bytes(),
             Self::Audit(record) => record.estimate_bytes(),

@@ -5,7 +5,7 @@ mod encoding;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use nilhaven_api::{Category, FIRST_REVISION, NormalizedIdentifier, ValidReport};
+use nilhaven_api::{Category, FIRST_REVISION, NormalizedIdentifier, PurgedRevision, ValidReport};
 pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
@@ -196,6 +196,8 @@ pub struct ReportRecord {
     pub state: ReportState,
     /// The tokens for which it does not count, because a dispute suspends them.
     pub suspended_tokens: Vec<Token>,
+    /// What a purge has erased, unless the ID is retracted otherwise.
+    pub purge: Option<PurgedRevision>,
 }
 
 impl ReportRecord {

@@ -67,6 +67,9 @@ impl Operation {
             Self::Retract { report_id } | Self::Purge { report_id, .. } => {
                 (Witnessed, Copy::Operation, Rows::Report(report_id))
             }
+            Self::RestorePurge(purge) => {
+                (Witnessed, Copy::Operation, Rows::Report(&purge.report_id))
+            }
             Self::ChangeLevel(change) => (Witnessed, Copy::Report, Rows::Report(&change.report_id)),
             Self::Dispute(change) => match &**change {
                 DisputeChange::Open(_)

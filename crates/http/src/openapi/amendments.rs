@@ -6,7 +6,9 @@ use nilhaven_api::{FIRST_REVISION, Scope};
 use serde_json::{Value, json};
 
 use super::paths::Operation;
-use super::schemas::{describe_nonempty_array, describe_object, describe_request, describe_type};
+use super::schemas::{
+    describe_array, describe_nonempty_array, describe_object, describe_request, describe_type,
+};
 use super::{merge_objects, reference_schema};
 
 pub(super) fn describe_level() -> Value {
@@ -108,10 +110,19 @@ pub(super) fn build_schemas() -> Value {
     });
     let restore = json!({"levels": describe_nonempty_array("ServiceLevel", MAX_BATCH_REPORTS)});
     let receipt = json!({"restored": describe_type("boolean", "Whether the store is behind.")});
-    let retractions = json!({"report_ids": describe_nonempty_array("ReportId", MAX_BATCH_REPORTS)});
-    let retracted = json!({"retracted": describe_type("integer", "Number of IDs in the request.")});
+    let retractions = json!({
+        "report_ids": describe_array("ReportId"),
+        "purges": describe_array("PurgedRevision"),
+    });
+    let purge = json!({
+        "report_id": reference_schema("ReportId"),
+        "revision": describe_type("integer", "A restore spares a higher one, and this one with another expiry."),
+        "expires_at_ms": describe_type("integer", "The expiry of that revision, as a Unix time."),
+    });
+    let retracted = json!({"retracted": describe_type("integer", "Number of the request's IDs that are retracted.")});
     json!({
-        "RetractionRestore": describe_request(retractions, &[]),
+        "RetractionRestore": describe_request(retractions, &["purges"]),
+        "PurgedRevision": describe_request(purge, &[]),
         "RetractionRestoreReceipt": describe_object(retracted, &[]),
         "ServiceLevel": describe_request(service_level, &[]),
         "ServiceLevelRestore": describe_request(restore, &[]),

@@ -310,6 +310,7 @@ fn build_report_schemas() -> Value {
         },
         "reports": describe_array("ReportRecord"),
         "retracted_ids": describe_array("ReportId"),
+        "purges": describe_array("PurgedRevision"),
         "next_after": allow_null(describe_type("string", "Null after the last page.")),
     });
     json!({
@@ -332,7 +333,7 @@ fn build_report_schemas() -> Value {
             json!({"state": allow_null(describe_enum(&["live", "expired", "retracted"]))}),
             &[],
         ),
-        "ReportPage": describe_object(page, &["token_proofs", ]),
+        "ReportPage": describe_object(page, &["token_proofs", "purges"]),
     })
 }
 

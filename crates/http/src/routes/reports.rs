@@ -323,25 +323,34 @@ impl<B: MemberBackend> ReportRoutes<B> {
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
         let _permit = self.acquire_batch_permit()?;
-        let RetractionRestore { report_ids } =
+        let RetractionRestore { report_ids, purges } =
             parse_json(&body.read_all(MAX_BATCH_BODY_BYTES).await?)?;
-        let id_count = report_ids.len();
+        let id_count = report_ids.len() + purges.len();
         if !(1..=MAX_BATCH_REPORTS).contains(&id_count) {
             let cause = format!("expected 1 to {MAX_BATCH_REPORTS} IDs, found {id_count}");
             return Err(FieldError::new("report_ids", cause).into());
         }
-        for (index, report_id) in report_ids.iter().enumerate() {
+        let purged_ids = purges.iter().map(|purge| &purge.report_id);
+        let all_ids = Vec::from_iter(report_ids.iter().chain(purged_ids).cloned());
+        for (index, report_id) in all_ids.iter().enumerate() {
             validate_report_id(report_id).map_err(|error| FieldError {
-                field: format!("report_ids[{index}]"),
+                field: match index.checked_sub(report_ids.len()) {
+                    None => format!("report_ids[{index}]"),
+                    Some(index) => format!("purges[{index}].report_id"),
+                },
                 ..error
             })?;
         }
         caller.check_restore_access(&*self.backend).await?;
-        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_ids, "restore of retractions requested");
-        let entry = caller.audit(AuditAction::Retract).with_reports(&report_ids);
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, report_ids = ?all_ids, "restore of retractions requested");
+        let entry = caller.audit(AuditAction::Retract).with_reports(&all_ids);
         entry.record(&*self.backend).await?;
         self.backend.restore_retractions(report_ids).await?;
-        let retracted = id_count as u64;
+        let spared_count = match purges.is_empty() {
+            true => 0,
+            false => self.backend.restore_purges(purges).await?,
+        };
+        let retracted = (id_count - spared_count) as u64;
         Ok(create_json_response(&RetractionRestoreReceipt {
             retracted,
         }))
@@ -475,6 +484,7 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
     let mut page = ReportPage {
         reports: Vec::new(),
         retracted_ids: Vec::new(),
+        purges: Vec::new(),
         next_after,
         token_proofs: Vec::new(),
     };
@@ -485,8 +495,10 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
         tokens,
         service_levels,
         suspended_identifiers,
+        purge,
     } in saved
     {
+        page.purges.extend(purge);
         match report {
             Some(report) => page.reports.push(ReportRecord {
                 report: report.into(),

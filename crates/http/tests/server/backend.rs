@@ -237,6 +237,7 @@ impl MemberBackend for MockBackend {
                         state,
                         service_levels: Vec::new(),
                         suspended_identifiers: Vec::new(),
+                        purge: None,
                     },
                 );
                 ReportOutcome::Created
@@ -264,6 +265,7 @@ impl MemberBackend for MockBackend {
             state,
             service_levels: Vec::new(),
             suspended_identifiers: Vec::new(),
+            purge: None,
         };
         let entry = saved.entry(report_id.into()).or_insert(tombstone);
         entry.state = state;

@@ -238,6 +238,7 @@ async fn list_reports(
     let mut page = ReportPage {
         reports: Vec::new(),
         retracted_ids: Vec::new(),
+        purges: Vec::new(),
         next_after: None,
         token_proofs: Vec::new(),
     };

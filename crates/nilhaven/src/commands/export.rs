@@ -4,7 +4,7 @@ use std::io::BufWriter;
 use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
-use nilhaven_import::{AtomicFile, Format, export_reports};
+use nilhaven_import::{AtomicFile, ExportSummary, Format, export_reports};
 use serde_json::json;
 
 use crate::connection::{ConnectionArgs, block_on};
@@ -37,7 +37,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
     block_on(async {
         let Some(path) = args.file.as_ref().filter(|path| !is_standard_output(path)) else {
             let mut stdout = BufWriter::new(std::io::stdout().lock());
-            export_reports(&client, format, &mut stdout, |_| {}).await?;
+            warn_of_suspensions(export_reports(&client, format, &mut stdout, |_| {}).await?);
             return Ok(());
         };
         let has_content = path
@@ -51,11 +51,22 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         let mut file = AtomicFile::create(path)?;
         let progress = create_progress_bar("{spinner} {human_pos} reports");
         let on_progress = move |count| progress.set_position(count);
-        let count = export_reports(&client, format, &mut file, on_progress).await?;
+        let summary = export_reports(&client, format, &mut file, on_progress).await?;
         file.commit()?;
+        warn_of_suspensions(summary);
+        let count = summary.report_count;
         let text = format!("exported {count} reports to {}", path.display());
         print_result(args.json, &json!({"reports": count}), &text)
     })
+}
+
+fn warn_of_suspensions(summary: ExportSummary) {
+    if summary.suspended_count > 0 {
+        eprintln!(
+            "warning: disputes suspend identifiers in {} of the reports; a store that is rebuilt from this export flags them again, and one that is restored from `nilhaven backup` does not",
+            summary.suspended_count
+        );
+    }
 }
 
 fn select_format(args: &ExportArgs) -> anyhow::Result<Format> {

@@ -150,3 +150,53 @@ fn directory_restores_every_change_across_restarts_and_a_purged_log() {
     let _follower = start_follower(&cluster, directory);
     save_and_wait(&cluster, directory, "fifth");
 }
+
+#[test]
+fn restore_repeats_a_lost_purge_only_on_reports_that_were_not_renewed() {
+    let (cluster, root) = (TestCluster::start(), TestDirectory::create());
+    let [directory, nightly, purged] =
+        ["backups", "nightly", "purged"].map(|name| root.join(name).display().to_string());
+    let run = |arguments: &[&str]| run_command(&cluster, arguments).unwrap();
+    let lose_disks = || {
+        cluster.kill_member(MEMBER);
+        for node in NODES {
+            cluster.processes.erase_data(node).unwrap();
+            cluster.processes.start_node(node).unwrap();
+        }
+        wait_for_cause(&cluster, BEHIND);
+    };
+    for report_id in ["renewed", "expired"] {
+        let mut report = build_report(report_id, &[report_id]);
+        report["expires_at"] = json!("2025-02-01T00:00:00Z");
+        cluster.send_until_available(NODES[0], "POST", "/v1/reports", &report.to_string());
+    }
+    run(&["backup", &nightly]);
+    let follower = start_follower(&cluster, &directory);
+    save_and_wait(&cluster, &directory, "first");
+    run(&["report", "purge", "--expired-before", "now"]);
+    save_and_wait(&cluster, &directory, "second");
+    run(&["backup", &purged]);
+    lose_disks();
+    run(&["restore", &nightly]);
+    let mut amendment = build_report("renewed", &["renewed"]);
+    amendment["revision"] = json!(2);
+    let path = "/v1/reports/renewed";
+    cluster.send_until_available(NODES[0], "PUT", path, &amendment.to_string());
+    save_and_wait(&cluster, &directory, "third");
+    drop(follower);
+
+    let restore_and_check = || {
+        run(&["restore", &directory]);
+        let export = cluster.send_until_available(NODES[0], "GET", "/v1/reports", "");
+        assert_eq!(export.json["retracted_ids"], json!(["expired"]));
+        let report = cluster.send_until_available(NODES[0], "GET", path, "");
+        assert_eq!(report.json["state"], "live");
+    };
+    // Only the member knows of the renewal here.
+    run(&["restore", &purged]);
+    restore_and_check();
+    // The file's purge is no data that the member lacks.
+    run(&["backup", &purged]);
+    lose_disks();
+    restore_and_check();
+}

@@ -479,3 +479,47 @@ fn known_issue_backup_from_before_an_amendment_restores_after_a_rebuild() {
         panic!("the restore reports a conflict");
     }
 }
+
+#[test]
+fn dispute_is_listed_again_if_its_report_returns_after_the_loss_is_accepted() {
+    let cluster = TestCluster::start();
+    let directory = TestDirectory::create();
+    let backup = directory.join("backup").display().to_string();
+    cluster.save_report(NODES[0], "case-1", &["mule"]);
+    run_command(&cluster, &["backup", &backup]).unwrap();
+    open_dispute(&cluster, "complaint-1", "mule", 3600);
+    wait_for_incoming(&cluster, NODES[0], 1);
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+    run_command(&cluster, &["accept-loss"]).unwrap();
+    // A later dispute is delivered after the first, so that has its receipt before the restore.
+    cluster.save_report(NODES[0], "case-2", &["other"]);
+    open_dispute(&cluster, "complaint-2", "other", 3600);
+    wait_for_incoming(&cluster, NODES[0], 1);
+    run_command(&cluster, &["restore", &backup]).unwrap();
+    wait_for_incoming(&cluster, NODES[0], 2);
+}
+
+#[test]
+#[should_panic(expected = "the rebuild has ended the suspension")]
+fn known_issue_suspension_outlasts_a_rebuild_from_an_export() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let export = directory.join("reports.csv").display().to_string();
+    cluster.save_report(NODES[0], "case-1", &["mule"]);
+    open_dispute(&cluster, "complaint-1", "mule", 3600);
+    let incoming = wait_for_incoming(&cluster, NODES[0], 1);
+    let id = incoming[0]["id"].as_str().unwrap();
+    run_command(&cluster, &["dispute", "suspend", id]).unwrap();
+    let output = run_command(&cluster, &["export", &export]).unwrap();
+    assert!(output.contains("1 of the reports"), "{output}");
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+    run_command(&cluster, &["import", "--rebuild", &export]).unwrap();
+    run_command(&cluster, &["accept-loss"]).unwrap();
+    let report = cluster.send_until_available(NODES[0], "GET", "/v1/reports/case-1", "");
+    assert_eq!(report.status, 200, "{report:?}");
+    assert_eq!(
+        report.json["state"], "suspended",
+        "the rebuild has ended the suspension"
+    );
+}

@@ -506,6 +506,14 @@ impl MemberBackend for Node {
         result.map(drop).map_err(convert_write_error)
     }
 
+    async fn restore_purges(
+        &self,
+        purges: Vec<nilhaven_api::PurgedRevision>,
+    ) -> Result<usize, ReportError> {
+        self.select_write_path(true).await?;
+        (self.store.restore_purges(purges).await).map_err(convert_write_error)
+    }
+
     async fn export_reports(
         &self,
         after: Option<String>,

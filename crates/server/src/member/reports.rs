@@ -187,5 +187,6 @@ pub fn convert_record(store: &nilhaven_store::Store, mut record: ReportRecord) -
         report: record.report.map(|report| report.content),
         state: record.state,
         suspended_identifiers,
+        purge: record.purge,
     }
 }

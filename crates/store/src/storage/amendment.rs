@@ -176,6 +176,7 @@ impl Transaction<'_> {
             state: ReportState::Expired,
             report: Some(Cow::Borrowed(amended)),
             is_erased: false,
+            purged: None,
         };
         // In this order, a token of both revisions always has a report, and so keeps its service level.
         self.write_record(&amended.content.report_id, record, state)?;

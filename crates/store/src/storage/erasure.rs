@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
+use nilhaven_api::PurgedRevision;
 use nilhaven_crypto::storage::{SearchKey, StorageKeyId};
 use serde::{Deserialize, Serialize};
 
@@ -64,22 +65,57 @@ impl Transaction<'_> {
                 self.write_record(report_id, record, ReportState::Retracted)?;
                 RetractOutcome::Retracted
             }
-            Some(record) if record.is_erased => return Ok(RetractOutcome::AlreadyRetracted),
+            Some(record) if record.is_erased => {
+                // A restore must now repeat the retraction on any revision.
+                if record.purged.is_some() {
+                    self.write_tombstone(report_id, &Record::create_tombstone(true));
+                }
+                return Ok(RetractOutcome::AlreadyRetracted);
+            }
             _ => RetractOutcome::Unknown,
         };
         // For an unknown ID too: a log's files may hold a save that was never committed.
         self.record_erasure();
         let tombstone = Record::create_tombstone(outcome == RetractOutcome::Retracted);
-        self.pending_rows
-            .insert(create_report_key(report_id), Some(tombstone.encode()));
+        self.write_tombstone(report_id, &tombstone);
         Ok(outcome)
+    }
+
+    fn write_tombstone(&mut self, report_id: &str, tombstone: &Record) {
+        (self.pending_rows).insert(create_report_key(report_id), Some(tombstone.encode()));
+    }
+
+    /// Retracts `report_id`, and keeps the `purged` revision and expiry time for backups.
+    fn erase_purged_report(&mut self, report_id: &str, purged: (u64, i64)) -> io::Result<Outcome> {
+        self.retract_report(report_id)?;
+        let tombstone = Record {
+            purged: Some(purged),
+            ..Record::create_tombstone(true)
+        };
+        self.write_tombstone(report_id, &tombstone);
+        Ok(Outcome::Retract(RetractOutcome::Retracted))
+    }
+
+    /// Applies [`crate::raft_types::Operation::RestorePurge`], with the outcomes of [`Self::purge_report`].
+    pub(super) fn restore_purge(&mut self, purge: &PurgedRevision) -> io::Result<Outcome> {
+        match self
+            .read_record(&purge.report_id)?
+            .map(|record| record.report)
+        {
+            Some(None) => Ok(Outcome::Retract(RetractOutcome::AlreadyRetracted)),
+            Some(Some(report))
+                if purge.is_replaced_by(report.content.revision, report.content.expires_at_ms) =>
+            {
+                Ok(Outcome::Applied(false))
+            }
+            _ => self.erase_purged_report(&purge.report_id, (purge.revision, purge.expires_at_ms)),
+        }
     }
 
     /// Like [`Self::retract_report`], for a report that has existed, even if only in a backup's history.
     pub(super) fn retract_known_report(&mut self, report_id: &str) -> io::Result<()> {
         if self.retract_report(report_id)? == RetractOutcome::Unknown {
-            let tombstone = Record::create_tombstone(true).encode();
-            (self.pending_rows).insert(create_report_key(report_id), Some(tombstone));
+            self.write_tombstone(report_id, &Record::create_tombstone(true));
         }
         Ok(())
     }
@@ -103,10 +139,13 @@ impl Transaction<'_> {
                     && !self.is_report_suspended(&report)?
             }
             // This may be a retry after a change of leader.
-            tombstone => tombstone.is_some_and(|tombstone| tombstone.is_erased),
+            Some(tombstone) if tombstone.is_erased => {
+                return Ok(Outcome::Retract(RetractOutcome::AlreadyRetracted));
+            }
+            _ => false,
         };
         match is_purgeable {
-            true => self.retract_report(report_id).map(Outcome::Retract),
+            true => self.erase_purged_report(report_id, (revision, expires_at_ms)),
             false => Ok(Outcome::Applied(false)),
         }
     }

@@ -68,6 +68,7 @@ impl ReportDigest {
             state: ReportState::Live,
             report: Some(Cow::Borrowed(report)),
             is_erased: false,
+            purged: None,
         };
         Ok((create_report_key(&content.report_id), record.encode()))
     }

@@ -96,6 +96,7 @@ pub(super) fn convert_state_row(key: &[u8], value: Slice) -> io::Result<Option<S
                 state,
                 report: report.map(Cow::Owned),
                 is_erased: false,
+                purged: None,
             };
             record.encode()
         }

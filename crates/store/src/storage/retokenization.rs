@@ -60,6 +60,7 @@ impl Transaction<'_> {
             state: ReportState::Expired,
             report: Some(Cow::Owned(report)),
             is_erased: false,
+            purged: None,
         };
         // The old tokens stop counting and the new ones start in one transaction.
         self.write_record(report_id, record, ReportState::Expired)?;

@@ -126,18 +126,33 @@ pub(crate) struct Record<'a> {
     pub report: Option<Cow<'a, StoredReport>>,
     /// Whether a retraction has removed `report`, as opposed to arriving before it.
     pub is_erased: bool,
+    /// The revision and the expiry time of the report, if only a purge has retracted it.
+    pub purged: Option<(u64, i64)>,
 }
+
+/// The encoding of a [`Record`].
+#[derive(Deserialize)]
+struct RecordFields(
+    ReportState,
+    Option<StoredReport>,
+    bool,
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")] Option<(u64, i64)>,
+);
 
 impl Record<'_> {
     /// Omits the report's ID, which the key has.
     pub(crate) fn encode(&self) -> Vec<u8> {
         let report = self.report.as_deref().map(ReportWithoutId);
-        encode(&(self.state, report, self.is_erased))
+        let fields = (self.state, report, self.is_erased);
+        match self.purged {
+            None => encode(&fields),
+            purged => encode(&(fields, purged)),
+        }
     }
 
     /// Also reads the records of earlier formats, which repeat `report_id`.
     pub(crate) fn decode(bytes: &[u8], report_id: &str) -> io::Result<Record<'static>> {
-        let (state, mut report, is_erased): (_, Option<StoredReport>, _) = decode(bytes)?;
+        let RecordFields(state, mut report, is_erased, purged) = decode(bytes)?;
         if let Some(report) = &mut report {
             report_id.clone_into(&mut report.content.report_id);
         }
@@ -145,6 +160,7 @@ impl Record<'_> {
             state,
             report: report.map(Cow::Owned),
             is_erased,
+            purged,
         })
     }
 
@@ -154,6 +170,7 @@ impl Record<'_> {
             state: ReportState::Retracted,
             is_erased,
             report: None,
+            purged: None,
         }
     }
 }

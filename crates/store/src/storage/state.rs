@@ -445,6 +445,11 @@ impl State {
             None => Vec::new(),
         };
         Ok(ReportRecord {
+            purge: (record.purged).map(|(revision, expires_at_ms)| nilhaven_api::PurgedRevision {
+                report_id: report_id.clone(),
+                revision,
+                expires_at_ms,
+            }),
             report_id,
             report: record.report.map(Cow::into_owned),
             state: record.state,

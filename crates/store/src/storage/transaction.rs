@@ -209,6 +209,7 @@ impl<'a> Transaction<'a> {
                 revision,
                 expires_at_ms,
             } => self.purge_report(report_id, *revision, *expires_at_ms),
+            Operation::RestorePurge(purge) => self.restore_purge(purge),
             Operation::Barrier => Ok(Outcome::Applied(true)),
             Operation::Amend(report) => self.amend_report(report).map(Outcome::Save),
             Operation::Dispute(change) => self.change_disputes(change).map(Outcome::Dispute),
@@ -401,6 +402,7 @@ impl<'a> Transaction<'a> {
             state: ReportState::Expired,
             report: Some(Cow::Borrowed(report)),
             is_erased: false,
+            purged: None,
         };
         self.write_record(&report.content.report_id, record, initial_state)?;
         self.update_links(report, true)?;

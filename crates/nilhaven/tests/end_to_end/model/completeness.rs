@@ -113,6 +113,7 @@ const OPERATIONS: &[(&str, Source)] = &[
     ("Self::RequestSweep", SCORING),
     ("Self::RestoreAuditEntry", Procedure(RestoreFull)),
     ("Self::RestoreChecksum", Procedure(RestoreFull)),
+    ("Self::RestorePurge", Procedure(RestoreFull)),
     ("Self::RestoreServiceLevel", SCORING),
     ("Self::Retokenize", UPGRADE),
     ("Self::Retract", Write(Retract)),

@@ -55,6 +55,8 @@ pub enum Receipt {
 pub struct Store {
     pub reports: BTreeMap<String, Report>,
     pub retracted_ids: BTreeSet<String>,
+    /// The last state of each report that only a purge has retracted.
+    pub purged_reports: BTreeMap<String, Report>,
     pub own_disputes: BTreeSet<String>,
     /// By the disputer's `dispute_id`.
     pub incoming_disputes: BTreeMap<String, IncomingDispute>,
@@ -115,6 +117,7 @@ impl Store {
     }
 
     pub fn retract_report(&mut self, report_id: &str) -> Receipt {
+        self.purged_reports.remove(report_id);
         let is_known = self.reports.remove(report_id).is_some();
         match self.retracted_ids.insert(report_id.to_owned()) {
             true if !is_known => Receipt::NotFound,
@@ -127,6 +130,7 @@ impl Store {
         for (report_id, report) in self.reports.clone() {
             if report.has_passed_expiry() && self.list_suspended_devices(&report_id).is_empty() {
                 self.retract_report(&report_id);
+                self.purged_reports.insert(report_id, report);
             }
         }
     }
@@ -223,7 +227,20 @@ impl Store {
                 (report.revision, report.content) = (backed_up.revision, backed_up.content.clone());
             }
         }
-        self.retracted_ids.extend(backup.retracted_ids.clone());
+        for report_id in &backup.retracted_ids {
+            let Some(purged) = backup.purged_reports.get(report_id) else {
+                self.retract_report(report_id);
+                continue;
+            };
+            let is_renewed = self.reports.get(report_id).is_some_and(|report| {
+                report.revision > purged.revision
+                    || (report.revision == purged.revision
+                        && report.content.expires_at != purged.content.expires_at)
+            });
+            if !is_renewed && self.retracted_ids.insert(report_id.clone()) {
+                (self.purged_reports).insert(report_id.clone(), purged.clone());
+            }
+        }
         (self.reports).retain(|report_id, _| !self.retracted_ids.contains(report_id));
         for (dispute_id, backed_up) in &backup.incoming_disputes {
             let entry = self.incoming_disputes.entry(dispute_id.clone());

@@ -72,3 +72,31 @@ async fn write_copy_keeps_an_applied_purge_with_its_precondition() {
     let copy = select_copy_operations(&state, (&operations, &outcomes), None).unwrap();
     assert!(matches!(copy[..], [Operation::Purge { revision: 2, .. }]));
 }
+
+#[tokio::test]
+async fn restored_purge_spares_only_a_report_that_it_has_not_seen() {
+    let mut source = Machine::new().await;
+    source.apply_operation(Operation::Save(create_revision(2, Some(PAST_MS))));
+    for _ in 0..2 {
+        source.apply_operation(create_purge(2, PAST_MS));
+    }
+    let purge = source.list_records().remove(0).purge.unwrap();
+    for (saved, is_spared) in [
+        (None, false),
+        (Some(create_revision(1, None)), false),
+        (Some(create_revision(2, Some(PAST_MS))), false),
+        (Some(create_revision(2, None)), true),
+        (Some(create_revision(3, None)), true),
+    ] {
+        let mut machine = Machine::new().await;
+        machine.apply_operations(Vec::from_iter(saved.map(Operation::Save)));
+        let outcome = machine.apply_operation(Operation::RestorePurge(purge.clone()));
+        assert_eq!(outcome == SKIPPED, is_spared);
+        assert_eq!(machine.count_flags(), [u8::from(is_spared); 2]);
+        assert_eq!(machine.list_records() != source.list_records(), is_spared);
+    }
+
+    let report_id = purge.report_id;
+    source.apply_operation(Operation::Retract { report_id });
+    assert_eq!(source.list_records()[0].purge, None);
+}
