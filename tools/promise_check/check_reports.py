@@ -68,7 +68,8 @@ def find_broken_rule(report: Report, exchange: Exchange) -> str | None:
         if outcome == "report_not_found" and report.saved_s:
             return "report_lost"
     elif outcome in ("live", "expired", "suspended", "report_retracted", "report_not_found"):
-        found = parse_content(exchange.parse_body()) if exchange.status == 200 else None
+        is_legacy = any(other.is_legacy_suspension() for other in report.exchanges)
+        found = parse_content(exchange.parse_body(), is_legacy) if exchange.status == 200 else None
         is_retracted = outcome == "report_retracted"
         if not is_state_allowed(report, found, is_retracted, exchange.sent_s, exchange.received_s):
             return "wrong_read"

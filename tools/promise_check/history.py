@@ -59,8 +59,11 @@ def suspend_content(content: Content) -> Content:
     return content._replace(identifiers=frozenset(), victims=content.identifiers | content.victims)
 
 
-def parse_content(record: dict[str, Any]) -> Content:
-    """Parses the `record` of a read or an export."""
+def parse_content(record: dict[str, Any], is_legacy_suspension: bool = False) -> Content:
+    """Parses the `record` of a read or an export.
+
+    The state `expired` is valid only with `is_legacy_suspension`, at revision 2.
+    """
     items = record["identifiers"]
     content = Content(
         frozenset(item["value"] for item in items if item.get("role") != "victim"),
@@ -74,8 +77,7 @@ def parse_content(record: dict[str, Any]) -> Content:
             return content
         case "suspended" if suspended == content.identifiers:
             return suspend_content(content)
-        # In a history of release 0.6.0, a suspension is an amendment of the expiry.
-        case "expired" if content.revision == 2 and not suspended:
+        case "expired" if is_legacy_suspension and content.revision == 2 and not suspended:
             return suspend_content(content)
     # No write has revision 0, so the checks refuse it.
     return content._replace(revision=0)
@@ -104,6 +106,13 @@ class Exchange:
         return Content(
             frozenset(self.identifiers), frozenset(self.victims), self.level, self.revision
         )
+
+    def is_legacy_suspension(self) -> bool:
+        """Whether this suspends a report in a history of release 0.6.0, which amends its expiry.
+
+        Such a decision is recorded with revision 2. In later histories it keeps revision 1.
+        """
+        return self.operation == "decide" and self.revision == 2 and not self.identifiers
 
     def parse_body(self) -> dict[str, Any]:
         try:
