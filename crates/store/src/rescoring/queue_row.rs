@@ -349,7 +349,8 @@ mod tests {
         assert_eq!(Identifier::new().run_attempts(0, 1), expected);
         // A higher level has a hold, at whose end an attempt is early.
         expected = vec![0, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 600];
-        assert_eq!(Identifier::new().run_attempts(0, 2)[..12], expected);
+        expected.extend([1_624, 3_672, 7_768, 15_960, 32_344, 65_112]);
+        assert_eq!(Identifier::new().run_attempts(0, 2), expected);
         let mut late = Identifier::new();
         late.now_ms += 200_000;
         assert_eq!(late.run_attempts(0, 1)[..3], [200, 328, 584]);
