@@ -68,9 +68,13 @@ fn save_dated_report(cluster: &TestCluster, report_id: &str, field: &str, offset
 }
 
 fn get_report_state(cluster: &TestCluster, report_id: &str) -> Value {
-    // Some tests read while no aggregator is reachable.
-    let path = format!("/v1/reports/{report_id}?unverified=true");
+    let path = format!("/v1/reports/{report_id}");
     cluster.send_until_available(NODE, "GET", &path, "").json["state"].take()
+}
+
+/// Reads with `unverified=true`, which a node requires while it cannot reach the aggregators.
+fn get_unverified_report_state(cluster: &TestCluster, report_id: &str) -> Value {
+    get_report_state(cluster, &format!("{report_id}?unverified=true"))
 }
 
 fn wait_for_score_sum(cluster: &TestCluster, device: &str, expected: u64) {
@@ -89,7 +93,8 @@ fn leader_that_is_ahead_and_partitioned_neither_hides_nor_purges_a_report() {
     let purge = json!({"expired_before": Timestamp::now() + DAY * 2}).to_string();
     let assert_report_survives_partition = || {
         std::thread::sleep(OBSERVATION_TIME);
-        assert_eq!(get_report_state(&cluster, "expires-tomorrow"), "live");
+        let state = get_unverified_report_state(&cluster, "expires-tomorrow");
+        assert_eq!(state, "live");
         let response = cluster.send(NODE, "POST", "/v1/report-purges", &purge);
         assert!(
             response.status == 503 && response.text.contains("the time is unknown"),
@@ -416,5 +421,6 @@ fn read_shows_an_overdue_report_as_expired_before_the_leader_can_expire_it() {
     set_partition(&cluster, true);
     std::thread::sleep(lifetime.unsigned_abs() + OBSERVATION_TIME);
     start_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
-    assert_eq!(get_report_state(&cluster, "expires-soon"), "expired");
+    let state = get_unverified_report_state(&cluster, "expires-soon");
+    assert_eq!(state, "expired");
 }
