@@ -1,5 +1,6 @@
 //! Recoveries from attested sources while other nodes are missing.
 
+use nilhaven_protocol::message::{Attestation, RecoveryReply};
 use nilhaven_simulator::DiskFault::{Moved, ProcessKilled, Replaced, UnsyncedLost, WritesFailed};
 
 use crate::*;
@@ -273,6 +274,67 @@ fn marker_from_a_snapshot_of_the_machine_does_not_count_after_a_later_recovery()
     kill_nodes(&mut cluster, &A[1..3]);
     cluster.start_node(A[0]);
     assert_a0_waits(&mut cluster, request);
+}
+
+#[test]
+fn recovery_sends_no_confirm_until_its_sources_have_synced_the_epoch() {
+    let is_confirm = |frame: &Frame| {
+        matches!(
+            get_recovery_request(frame),
+            Some(RecoveryRequest::Confirm(_))
+        )
+    };
+    let mut cluster = start_cluster(1, 3600);
+    let previous_epoch = cluster.get_marks(A[0]).unwrap().epoch;
+    for &node in &A[1..] {
+        cluster.set_disk_stalled(node, true);
+    }
+    cluster.restart_node(A[0], ProcessKilled);
+    assert_eq!(cluster.run_until_frame(RECOVERY_TIME, is_confirm), None);
+    let has_new_epoch = |&node| cluster.get_marks(node).unwrap().epoch > previous_epoch;
+    assert!(A[1..].iter().any(has_new_epoch), "round 2 has not started");
+
+    for &node in &A[1..] {
+        cluster.set_disk_stalled(node, false);
+    }
+    assert!(cluster.run_until_frame(RECOVERY_TIME, is_confirm).is_some());
+}
+
+/// Returns the attestation in the next reply of a0 to a `ReadEpoch` request.
+fn wait_for_a0_attestation(cluster: &mut Cluster) -> Option<Attestation> {
+    let mut attestation = None;
+    let link = cluster.run_until_frame(SECOND, |frame| match &frame.message {
+        Message::Acceptor(AcceptorMessage::RecoveryReply {
+            reply: RecoveryReply::Epoch(state),
+            ..
+        }) if frame.sender == A[0] => {
+            attestation = state.attestation;
+            true
+        }
+        _ => false,
+    });
+    assert!(link.is_some(), "a0 has not replied to ReadEpoch");
+    attestation
+}
+
+#[test]
+fn recovery_revokes_a_superseded_marker_before_it_syncs_an_epoch() {
+    let mut cluster = start_cluster(1, 3600);
+    vote_on_second_machine(&mut cluster);
+    cluster.hold_frames(|frame| {
+        matches!(
+            get_recovery_request(frame),
+            Some(RecoveryRequest::SyncEpoch(..))
+        )
+    });
+    cluster.start_node(A[0]);
+    assert_eq!(
+        wait_for_a0_attestation(&mut cluster),
+        Some(Attestation::Marker)
+    );
+    cluster.run_for(RECOVERY_TIME);
+    cluster.restart_node(A[0], ProcessKilled);
+    assert_eq!(wait_for_a0_attestation(&mut cluster), None);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use nilhaven_manifest::MemberId;
 use nilhaven_protocol::member::Outcome;
-use nilhaven_protocol::message::Rejection;
+use nilhaven_protocol::message::{AggregatorMessage, Rejection, VoteLookup};
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_simulator::DiskFault::{self, ProcessKilled, Replaced, UnsyncedLost};
 
@@ -161,6 +161,58 @@ fn short_refusal_spares_no_id_that_a_sibling_has_used() {
         restart_together(&mut cluster, &A[..3], Replaced);
         assert_request_expires(&mut cluster, request);
     }
+}
+
+#[test]
+fn lookup_gets_no_shares_until_the_vote_is_synced() {
+    let mut cluster = start_system(1);
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    for &node in &A[..3] {
+        cluster.set_disk_stalled(node, true);
+    }
+    cluster.submit_request(request, 0);
+    let mut accept = None;
+    let link = cluster.run_until_frame(QUERY_DEADLINE, |frame| match &frame.message {
+        Message::Acceptor(AcceptorMessage::Accept(received))
+            if received
+                .proposal
+                .entries
+                .iter()
+                .any(|entry| entry.key == request.key) =>
+        {
+            accept = Some(received.clone());
+            true
+        }
+        _ => false,
+    });
+    let (coordinator, acceptor) = link.unwrap();
+    cluster.run_for(BALLOT_TIME);
+    assert!(cluster.holds_value(acceptor, &request.key));
+
+    let accept = accept.unwrap();
+    let lookup = VoteLookup {
+        roster: accept.roster,
+        key: request.key,
+        node: 0,
+        end_epoch: u32::MAX,
+        seed: [1; 32],
+        sent_at_ms: accept.proposed_at_ms,
+    };
+    let (lookup_ballot, _) = lookup.derive_ballot(accept.proposal.ballot);
+    let is_lookup_reply = |frame: &Frame| matches!(&frame.message, Message::Aggregator(AggregatorMessage::Shares(shares)) if shares.ballot == lookup_ballot);
+    cluster.checker.observe_lookup(&lookup);
+    cluster.inject_frame(Frame {
+        sender: coordinator,
+        receiver: acceptor,
+        message: Message::Acceptor(AcceptorMessage::Lookup(lookup)),
+    });
+    assert_eq!(
+        cluster.run_until_frame(QUERY_DEADLINE, is_lookup_reply),
+        None
+    );
+    cluster.set_disk_stalled(acceptor, false);
+    assert!(cluster.run_until_frame(SECOND, is_lookup_reply).is_some());
+    assert_eq!(cluster.check_history(), Ok(()));
 }
 
 #[test]
