@@ -1,5 +1,6 @@
 //! Messages between two nodes of one member.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub enum SiblingMessage {
     QuorumRoundTrip(u32),
     /// What the sender knows of each committee's decision log. It precedes any query that depends on it.
     Logs(Vec<SiblingLog>),
+    /// How many milliseconds the sender's query IDs may be ahead of the committee's clock. Sent only above 500.
+    Lead(u64),
 }
 
 /// What a member node knows of one committee's decision log.
@@ -38,14 +41,14 @@ pub struct SiblingLog {
     pub committee: u8,
     /// The runs of acceptors that have had a successor.
     pub retired_run_ids: Vec<u32>,
-    /// The restart in which the sender has last found a loss.
-    pub last_loss: Option<RestartId>,
+    /// The restart in which the sender has last found a loss, and then the other restarts of that loss.
+    pub loss_restarts: Vec<RestartId>,
     /// The last restarts that the sender has checked, if it serves queries.
     pub served_restarts: Vec<RestartId>,
     /// The IDs that the sender has found to be suspect.
     pub suspects: SuspectIds,
-    /// The timestamps that the last loss has made suspect, although the sender had not used them.
-    pub unused_timestamps: Option<Range<u64>>,
+    /// For each node of the member, the timestamps that the last loss has made suspect, although it had not used them.
+    pub unused_timestamps: BTreeMap<u8, Range<u64>>,
 }
 
 impl SiblingMessage {
@@ -54,6 +57,7 @@ impl SiblingMessage {
             let is_valid = |log: &SiblingLog| {
                 log.retired_run_ids.len() <= MAX_RETIRED_RUNS
                     && log.served_restarts.len() <= MAX_RESTARTS
+                    && log.loss_restarts.len() <= MAX_RESTARTS
             };
             return require(
                 logs.is_sorted_by(|left, right| left.committee < right.committee)

@@ -306,11 +306,12 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
         SiblingMessage::Logs(vec![SiblingLog {
             committee: 1,
             retired_run_ids: vec![6],
-            last_loss: Some(RESTART_AGE.id),
+            loss_restarts: vec![RESTART_AGE.id],
             served_restarts: vec![RESTART_AGE.id],
             suspects: create_suspect_ids(),
-            unused_timestamps: Some(10..13),
+            unused_timestamps: [(2, 10..13)].into(),
         }]),
+        SiblingMessage::Lead(2_000),
     ];
     messages.extend(outcomes.map(|outcome| SiblingMessage::Outcome(7, outcome)));
     messages

@@ -1,6 +1,7 @@
 //! Keeps what the node knows of the decision logs across restarts, so that it still notices a loss of values.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,8 @@ use crate::clock::read_monotonic;
 use crate::driver::Driver;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// An empty file, which needs no data block on a full volume. See [`LogRecord::mark_unbounded`].
+const UNSAVED_FILE_NAME: &str = "openings.unsaved";
 
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
@@ -71,6 +74,12 @@ pub(super) fn restore_log_record(
     node_count: usize,
 ) {
     let mut record = load_log_record(manifest_directory, aggregator_count);
+    if !matches!(
+        manifest_directory.join(UNSAVED_FILE_NAME).try_exists(),
+        Ok(false)
+    ) {
+        record.mark_unbounded();
+    }
     if !has_run_since_boot(manifest_directory) {
         record.mark_time_gap();
     }
@@ -109,26 +118,69 @@ pub(super) async fn save_log_record(
     urgent_change: Arc<Notify>,
 ) {
     let (mut saved, mut delay) = (LogRecord::default(), POLL_INTERVAL);
+    // Whether the node has been bound by a saved record since before the next one is created.
+    let mut is_bounded = false;
     loop {
         let timeout = std::mem::replace(&mut delay, POLL_INTERVAL);
         let _ = tokio::time::timeout(timeout, urgent_change.notified()).await;
         let record = driver.lock_node().create_log_record(read_monotonic());
-        if record.has_same_logs(&saved) {
+        if is_bounded && record.has_same_logs(&saved) {
             continue;
         }
         delay = Duration::from_micros(LOG_RECORD_INTERVAL);
         let (written, directory) = (record.clone(), manifest_directory.clone());
-        if let Ok(true) =
-            tokio::task::spawn_blocking(move || write_log_record(written, &directory)).await
-        {
-            driver.update_node(|node| node.handle_saved_log_record(&record));
-            saved = record;
+        let save = move || save_or_mark_record(written, &directory, is_bounded);
+        match tokio::task::spawn_blocking(save).await {
+            Ok(SaveResult::Saved) => {
+                driver.update_node(|node| node.handle_saved_log_record(&record));
+                (saved, is_bounded) = (record, true);
+            }
+            Ok(SaveResult::MarkedUnbounded) => {
+                driver.update_node(|node| node.handle_unbounded_log_record());
+                is_bounded = false;
+            }
+            Ok(SaveResult::Failed) | Err(_) => {}
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum SaveResult {
+    Saved,
+    /// The earlier record remains, and [`UNSAVED_FILE_NAME`] is synced.
+    MarkedUnbounded,
+    Failed,
+}
+
+/// Saves `record`, or else creates [`UNSAVED_FILE_NAME`]. A save removes that file if `covers_all_ids` is set, which
+/// means that the node has submitted no ID beyond the bounds in `record`.
+pub(super) fn save_or_mark_record(
+    record: LogRecord,
+    manifest_directory: &Path,
+    covers_all_ids: bool,
+) -> SaveResult {
+    let path = manifest_directory.join(UNSAVED_FILE_NAME);
+    if write_log_record(record, manifest_directory) {
+        if covers_all_ids {
+            // A file that remains only makes more IDs suspect after a power cut.
+            let _ = std::fs::remove_file(path);
+        }
+        return SaveResult::Saved;
+    }
+    let result = File::create(&path)
+        .and_then(|file| file.sync_all())
+        .and_then(|()| File::open(manifest_directory)?.sync_all());
+    match result {
+        Ok(()) => SaveResult::MarkedUnbounded,
+        Err(error) => {
+            tracing::error!(%error, path = %path.display(), "cannot create the file, so new queries will need a sibling");
+            SaveResult::Failed
         }
     }
 }
 
 /// Returns whether `record` is synced.
-pub(super) fn write_log_record(record: LogRecord, manifest_directory: &Path) -> bool {
+fn write_log_record(record: LogRecord, manifest_directory: &Path) -> bool {
     let result = LogRecordFile(record).write_to(&manifest_directory.join(OPENINGS_FILE_NAME));
     if let Err(error) = &result {
         tracing::warn!(%error, "cannot save the positions of the decision logs");
@@ -164,6 +216,27 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         std::fs::write(directory.path().join(OPENINGS_FILE_NAME), contents).unwrap();
         load_log_record(directory.path(), 3)
+    }
+
+    #[test]
+    fn failed_save_leaves_the_unsaved_file_until_a_record_covers_all_ids() {
+        let directory = tempfile::tempdir().unwrap();
+        let [record_path, unsaved_path] =
+            [OPENINGS_FILE_NAME, UNSAVED_FILE_NAME].map(|name| directory.path().join(name));
+        let save_record = |covers_all_ids| {
+            save_or_mark_record(LogRecord::default(), directory.path(), covers_all_ids)
+        };
+        std::fs::create_dir(&record_path).unwrap();
+        assert_eq!(save_record(true), SaveResult::MarkedUnbounded);
+        std::fs::remove_dir(&record_path).unwrap();
+        assert_eq!(save_record(false), SaveResult::Saved);
+        assert!(unsaved_path.exists());
+        assert_eq!(save_record(true), SaveResult::Saved);
+        assert!(!unsaved_path.exists());
+        std::fs::create_dir(&unsaved_path).unwrap();
+        std::fs::remove_file(&record_path).unwrap();
+        std::fs::create_dir(&record_path).unwrap();
+        assert_eq!(save_record(true), SaveResult::Failed);
     }
 
     #[test]
@@ -236,6 +309,7 @@ mod tests {
                         "follows_anchor": true, "is_settled": true,
                     }],
                     "anchor": restart_id, "truncated_before": null, "last_loss": restart_id,
+                    "concurrent_restarts": [{"epoch": 2, "run_id": 8}],
                 },
                 "is_used": true,
                 "suspects": [
@@ -244,7 +318,7 @@ mod tests {
                 ],
                 "undated": {
                     "loss": {"restart_id": restart_id, "age": 9, "end_epoch": 1},
-                    "has_unsaved_positions": true, "has_missed_restarts": false,
+                    "has_unsaved_positions": true, "heard_ms": 3, "has_missed_restarts": false,
                 },
                 "unused_timestamps": {"0": {"start": 3, "end": 5}},
                 "reports": {"relays": [1]},
@@ -253,7 +327,10 @@ mod tests {
             "used": [{"start": 0, "end": 5}],
             "process": {
                 "unix_ms": 4, "lead_ms": 900, "is_final": true, "earlier_ids": [{"start": 1, "end": 2}],
+                "is_unbounded": true,
             },
+            "sibling_leads": {"1": 2000},
+            "node_count": 3,
         });
         let record = load_contents(&format!(
             r#"{{"format": 1, "kind": "openings-3", "content": {content}}}"#

@@ -84,7 +84,7 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
             .driver
             .lock_node()
             .finish_log_record(crate::clock::read_monotonic());
-        log_record_file::write_log_record(log_record, &config.manifest_dir);
+        log_record_file::save_or_mark_record(log_record, &config.manifest_dir, true);
         node.store.shutdown();
         Ok(())
     })

@@ -43,7 +43,7 @@ struct Run {
     is_rolled_back: bool,
     /// The roster at its admission. Its organization may have been replaced in a later one, for a false position too.
     roster: u32,
-    /// Whether a process that has crashed may have seen a later position.
+    /// Whether a process that has crashed, or a disconnected sibling, may have seen a later position.
     #[serde(default)]
     is_outdated: bool,
 }
@@ -78,6 +78,9 @@ pub(super) struct Continuity {
     truncated_before: Option<RestartId>,
     /// The first restart of the last loss, until histories drop it.
     last_loss: Option<RestartId>,
+    /// The other restarts of that loss. Each recovering acceptor has its own, and its history may lack `last_loss`.
+    #[serde(default)]
+    concurrent_restarts: Vec<RestartId>,
 }
 
 impl Continuity {
@@ -100,12 +103,22 @@ impl Continuity {
         self.anchor
     }
 
-    pub fn get_last_loss(&self) -> Option<RestartId> {
-        self.last_loss
+    /// Returns the value of [`SiblingLog::loss_restarts`](crate::message::SiblingLog::loss_restarts).
+    pub fn list_loss_restarts(&self) -> Vec<RestartId> {
+        (self.last_loss).map_or(Vec::new(), |id| {
+            [&[id], &self.concurrent_restarts[..]].concat()
+        })
     }
 
-    pub fn has_sighted(&self, id: RestartId) -> bool {
-        self.findings.iter().rev().any(|finding| finding.id == id)
+    /// Returns whether some run has shown the loss with a sibling's `loss_restarts`, if there are any.
+    pub fn has_sighted_loss(&self, loss_restarts: &[RestartId]) -> bool {
+        let Some((first_id, concurrent_ids)) = loss_restarts.split_first() else {
+            return true;
+        };
+        // An incomplete one may be an abandoned attempt that precedes the loss.
+        (self.findings.iter().rev()).any(|finding| {
+            finding.id == *first_id || (finding.is_settled && concurrent_ids.contains(&finding.id))
+        })
     }
 
     pub fn list_recent_restarts(&self) -> Vec<RestartId> {
@@ -176,6 +189,7 @@ impl Continuity {
         // A node that is heard for the first time may have run since before the other histories begin.
         let first_id = (self.truncated_before).filter(|_| !self.runs.contains_key(&aggregator));
         let (mut findings, mut first_epoch, mut first_loss) = (Vec::new(), None, None);
+        let mut loss_restarts = Vec::new();
         for restart in restarts
             .iter()
             .filter(|restart| Some(restart.id) >= first_id)
@@ -191,6 +205,7 @@ impl Continuity {
             // An incomplete restart may have completed since, and so bounds the epoch too.
             if has_loss && !finding.is_settled {
                 first_epoch.get_or_insert(restart.id.epoch);
+                loss_restarts.push(restart.id);
             }
             if restart.is_complete && !finding.is_settled {
                 let age = (status.restart_ages.iter()).find(|age| age.id == restart.id);
@@ -217,7 +232,8 @@ impl Continuity {
                 .for_each(|finding| finding.is_settled = true);
             (self.runs.values_mut())
                 .for_each(|run| (run.position, run.is_outdated) = (None, false));
-            self.last_loss = first_loss;
+            loss_restarts.retain(|&id| Some(id) != first_loss);
+            (self.last_loss, self.concurrent_restarts) = (first_loss, loss_restarts);
         }
         if found.loss.is_some() || restarts.len() == MAX_RESTARTS {
             self.truncated_before = restarts.first().map(|restart| restart.id);

@@ -33,14 +33,18 @@ use crate::timestamp_set::TimestampSet;
 pub const LOG_RECORD_INTERVAL: Micros = 2 * SECOND;
 /// How long a starting node that finds a loss waits for its siblings, which may have settled it long ago.
 const SIBLING_TIMEOUT: Micros = 2 * SECOND;
+/// How long queries wait for a save of the record before they go to a sibling.
+const SAVE_TIMEOUT: Micros = SECOND / 2;
 
 /// The findings that enter [`CommitteeLog::suspects`] with the next reading of the committee's clock.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 struct Undated {
     loss: Option<Loss>,
-    /// Whether a restart may have lost votes whose positions the previous process had not saved.
+    /// Whether a restart may have lost votes whose positions only the previous process or a sibling has seen.
     has_unsaved_positions: bool,
+    /// The committee's clock when the process that found this last heard a majority of the earlier runs, if it has.
+    heard_ms: Option<u64>,
     /// Whether the history has dropped restarts that this node has never seen.
     has_missed_restarts: bool,
 }
@@ -66,6 +70,14 @@ impl CommitteeLog {
         self.undated == Undated::default()
     }
 
+    /// Returns the timestamps that none of `node_count` nodes had used before the last loss, if all have said so.
+    fn find_unused_timestamps(&self, node_count: usize) -> Option<Range<u64>> {
+        let ranges = self.unused_timestamps.values().cloned();
+        ranges
+            .reduce(|first, second| first.start.max(second.start)..first.end.min(second.end))
+            .filter(|_| self.unused_timestamps.len() >= node_count)
+    }
+
     fn is_served(&self) -> bool {
         self.is_dated() && !self.reports.lacks_min_reports()
     }
@@ -78,6 +90,12 @@ pub struct LogRecord {
     used: TimestampSet,
     /// `None` in the record of a release that did not tell a crash from a stop.
     process: Option<ProcessRecord>,
+    /// See [`LogCheck::sibling_leads`].
+    #[serde(default)]
+    sibling_leads: BTreeMap<u8, u64>,
+    /// The number of the member's nodes, or 0 if it is unknown.
+    #[serde(default)]
+    node_count: usize,
 }
 
 impl LogRecord {
@@ -102,9 +120,15 @@ impl LogRecord {
         (self.committees.values_mut()).for_each(|log| log.has_time_gap = true);
     }
 
+    /// Notes that the node has served queries after it failed to replace the record, for any time and with any lead.
+    pub fn mark_unbounded(&mut self) {
+        self.process.get_or_insert_default().mark_unbounded();
+    }
+
     /// Returns whether only a little time has passed between the two records.
     pub fn has_same_logs(&self, other: &Self) -> bool {
         self.committees == other.committees
+            && self.sibling_leads == other.sibling_leads
             && (self.process.as_ref().zip(other.process.as_ref()))
                 .is_some_and(|(process, other)| process.is_covered_by(other))
     }
@@ -131,6 +155,13 @@ pub(super) struct LogCheck {
     relayed: BTreeMap<AggregatorAddress, SuspectIds>,
     /// The last state of each connected sibling.
     sibling_logs: BTreeMap<u8, Vec<SiblingLog>>,
+    /// How far the query IDs of each sibling may be ahead, in milliseconds, and when it last said so.
+    sibling_leads: BTreeMap<u8, u64>,
+    lead_heard_at: BTreeMap<u8, Micros>,
+    /// The committee's clock at the last status of each acceptor's admitted run.
+    heard_ms: BTreeMap<AggregatorAddress, u64>,
+    /// Since when the saved record has not covered the current time and lead.
+    unsaved_since: Option<Micros>,
     /// [`SIBLING_TIMEOUT`] after the first reading of the clock.
     siblings_due_at: Micros,
     /// When the age of each committee's undated loss was last raised.
@@ -149,12 +180,23 @@ impl LogCheck {
                 log.continuity.mark_positions_outdated();
             }
             log.reports.clear_runs();
+            // An added node has used no ID before a loss that all earlier nodes have reported.
+            if record.node_count > 0
+                && let Some(unused) = log.find_unused_timestamps(record.node_count)
+            {
+                for added in record.node_count..node_count {
+                    log.unused_timestamps
+                        .entry(added as u8)
+                        .or_insert(unused.clone());
+                }
+            }
         }
         Self {
             node,
             node_count,
             committees: record.committees,
             used: UsedTimestamps::new(record.used),
+            sibling_leads: record.sibling_leads,
             own_ids: OwnIds::new(record.process.unwrap_or_default()),
             ..Self::default()
         }
@@ -167,12 +209,26 @@ impl LogCheck {
             committees: self.committees.clone(),
             used: self.used.list_older_than(0, now + LOG_RECORD_INTERVAL),
             process: Some((self.own_ids).create_record(self.is_stopped, needs_earlier_ids)),
+            sibling_leads: self.sibling_leads.clone(),
+            node_count: self.node_count,
         }
     }
 
     /// Takes a result of [`Self::create_record`] that is synced.
     pub fn handle_saved(&mut self, record: &LogRecord) {
         (record.process.iter()).for_each(|process| self.own_ids.handle_saved(process));
+        self.unsaved_since = None;
+    }
+
+    /// Takes the driver's word that the next process will call [`LogRecord::mark_unbounded`].
+    pub fn handle_unbounded_record(&mut self) {
+        self.own_ids.handle_unbounded_record();
+        self.unsaved_since = None;
+    }
+
+    /// Returns whether query IDs have needed a save of the record for over [`SAVE_TIMEOUT`].
+    pub fn is_save_overdue(&self, now: Micros) -> bool {
+        (self.unsaved_since).is_some_and(|time| now > time + SAVE_TIMEOUT)
     }
 
     /// Returns the admitted run of `acceptor`, once [`Self::get_suspect_ids`] has every loss that was found.
@@ -209,7 +265,14 @@ impl LogCheck {
         if !self.observe_position(acceptor, status.synced) {
             self.check_run(acceptor, status, aggregator_count, roster);
         }
+        let is_admitted = self.observe_position(acceptor, status.synced);
+        if is_admitted && self.own_ids.unix_ms > 0 {
+            self.heard_ms.insert(acceptor, self.own_ids.unix_ms);
+        }
         if let Some(log) = self.committees.get_mut(&acceptor.committee) {
+            if is_admitted {
+                (log.reports).observe_admitted_run(acceptor.aggregator, status, aggregator_count);
+            }
             let anchor = log.continuity.get_anchor();
             let is_new_anchor = anchor != previous_anchor;
             (log.reports).observe_status(acceptor.aggregator, status, anchor, is_new_anchor);
@@ -242,7 +305,12 @@ impl LogCheck {
         let mut new_log = CommitteeLog::default();
         (self.committees.range(..acceptor.committee))
             .for_each(|(_, older)| new_log.suspects.merge(&older.suspects));
+        let lacks_siblings = self.lacks_siblings();
+        let heard_ms = self.find_majority_heard_ms(acceptor.committee, aggregator_count);
         let log = self.committees.entry(acceptor.committee).or_insert(new_log);
+        if lacks_siblings {
+            log.continuity.mark_positions_outdated();
+        }
         log.is_used |= status.synced.position.shows_votes() || history.shows_votes();
         let found = (log.continuity).check_history(acceptor.aggregator, status, aggregator_count);
         if log.is_used {
@@ -256,11 +324,22 @@ impl LogCheck {
                 self.loss_aged_at.remove(&acceptor.committee);
             }
             undated.has_unsaved_positions |= found.has_unsaved_positions;
+            if found.has_unsaved_positions {
+                undated.heard_ms = undated.heard_ms.max(heard_ms);
+            }
             undated.has_missed_restarts |= found.has_missed_restarts;
         }
         log.continuity
             .admit_run(acceptor.aggregator, status.synced, roster);
         self.has_urgent_change |= self.observe_position(acceptor, status.synced);
+    }
+
+    /// Returns the committee's clock when this process last heard the admitted runs of most of `committee`.
+    fn find_majority_heard_ms(&self, committee: u8, aggregator_count: usize) -> Option<u64> {
+        let heard = (self.heard_ms.iter()).filter(|(acceptor, _)| acceptor.committee == committee);
+        let mut times_ms = Vec::from_iter(heard.map(|(_, &time_ms)| time_ms));
+        times_ms.sort_unstable();
+        times_ms.into_iter().nth_back(aggregator_count / 2)
     }
 
     /// Records how far `acceptor` has got, and returns whether that run is admitted.
@@ -285,7 +364,7 @@ impl LogCheck {
         let lead_ms = timestamp_ms.saturating_sub(unix_ms);
         self.own_ids.observe_use(timestamp_ms);
         self.has_urgent_change |= self.own_ids.raise_lead(lead_ms);
-        self.own_ids.is_saved(lead_ms)
+        self.own_ids.is_saved(lead_ms, unix_ms)
     }
 
     /// Takes the committee's clock, while a majority is heard. Returns the committees in which IDs have become
@@ -301,8 +380,13 @@ impl LogCheck {
             self.siblings_due_at = now + SIBLING_TIMEOUT;
             self.has_urgent_change = true;
         }
-        let awaits_siblings =
-            self.sibling_logs.len() + 1 < self.node_count && now < self.siblings_due_at;
+        if self.own_ids.is_record_current() {
+            self.unsaved_since = None;
+        } else if self.unsaved_since.is_none() {
+            (self.unsaved_since, self.has_urgent_change) = (Some(now), true);
+        }
+        self.expire_sibling_leads(now);
+        let awaits_siblings = self.lacks_siblings() && now < self.siblings_due_at;
         for (&committee, log) in &mut self.committees {
             if let Some(loss) = &mut log.undated.loss {
                 let aged_at = self.loss_aged_at.insert(committee, now).unwrap_or(now);
@@ -359,7 +443,7 @@ impl LogCheck {
         let undated = self.committees[&committee].undated.clone();
         let settled = (undated.loss)
             .and_then(|loss| self.find_serving_sibling(committee, loss.restart_id))
-            .map(|sibling| sibling.suspects.clone());
+            .cloned();
         let Some(log) = self.committees.get_mut(&committee) else {
             return;
         };
@@ -370,19 +454,28 @@ impl LogCheck {
             if let Some(range) = lost.find_range(self.own_ids.unix_ms) {
                 // The siblings date the same loss a little differently.
                 let end_ms = range.end.saturating_add(MAX_DRIFT_MS);
-                log.unused_timestamps
-                    .insert(self.node, self.own_ids.find_unused(&self.used, end_ms, now));
+                // A node on an old record may have told its siblings of this loss before.
+                let reported = (settled.as_ref())
+                    .and_then(|sibling| sibling.unused_timestamps.get(&self.node).cloned())
+                    .filter(|reported| reported.end <= end_ms.saturating_add(MAX_DRIFT_MS));
+                let unused =
+                    reported.unwrap_or_else(|| self.own_ids.find_unused(&self.used, end_ms, now));
+                log.unused_timestamps.insert(self.node, unused);
             }
             let Some(settled) = &settled else {
                 return (log.suspects)
                     .insert_timestamps(Lookup::VotedBefore(loss.end_epoch), &lost);
             };
             // The member has answered IDs since that loss, and they must keep their answers.
-            log.suspects.merge(settled);
+            log.suspects.merge(&settled.suspects);
         }
         let mut own_ids = self.own_ids.get_earlier_ids().clone();
         if undated.has_missed_restarts || settled.is_some() {
             own_ids.insert_range(self.own_ids.get_current_ids());
+        }
+        if undated.has_unsaved_positions && settled.is_none() && self.node_count > 1 {
+            let lead_ms = self.sibling_leads.values().copied().max().unwrap_or(0);
+            own_ids.insert_range(self.own_ids.compute_sibling_ids(undated.heard_ms, lead_ms));
         }
         log.suspects.insert_timestamps(Lookup::AnyValue, &own_ids);
     }
@@ -391,7 +484,7 @@ impl LogCheck {
     fn find_suspicion(&self, committee: u8, timestamp_ms: u64) -> Option<(Lookup, u64)> {
         let log = self.committees.get(&committee);
         let sets = (self.list_relayed(committee)).chain(log.map(|log| &log.suspects));
-        let unused = log.and_then(|log| self.find_unused_timestamps(log));
+        let unused = log.and_then(|log| log.find_unused_timestamps(self.node_count));
         let clip_range = |(lookup, range): (Lookup, &Range<u64>)| {
             // A range that ends later is from another loss.
             let unused = (unused.as_ref())
@@ -402,14 +495,6 @@ impl LogCheck {
         sets.flat_map(|suspects| suspects.find_ranges(timestamp_ms))
             .filter_map(clip_range)
             .reduce(|first, second| (first.0.min(second.0), first.1.max(second.1)))
-    }
-
-    /// Returns the timestamps that no node of the member had used before the last loss, if all have said so.
-    fn find_unused_timestamps(&self, log: &CommitteeLog) -> Option<Range<u64>> {
-        let ranges = log.unused_timestamps.values().cloned();
-        ranges
-            .reduce(|first, second| first.start.max(second.start)..first.end.min(second.end))
-            .filter(|_| log.unused_timestamps.len() >= self.node_count)
     }
 
     /// Returns the refusal of new query IDs of `committee`, if its suspect ones include the present.

@@ -1,7 +1,8 @@
 //! Bounds the timestamps of the query IDs that this node itself has submitted, in this process and the previous one.
 //!
 //! A crash forgets the positions of the last answers, but not these bounds: an ID that is further ahead of the
-//! committee's clock than the saved *lead* waits until a higher lead is saved.
+//! committee's clock than the saved *lead* waits until a higher lead is saved, and every ID waits while the saved
+//! record is older than [`MAX_UNSAVED_MS`].
 
 use std::ops::Range;
 
@@ -32,9 +33,16 @@ pub(super) struct ProcessRecord {
     pub is_final: bool,
     /// The IDs of earlier processes whose positions are still unknown.
     earlier_ids: TimestampSet,
+    /// Whether the process has gone on after a failed save, so that [`MAX_UNSAVED_MS`] does not apply.
+    #[serde(default)]
+    is_unbounded: bool,
 }
 
 impl ProcessRecord {
+    pub fn mark_unbounded(&mut self) {
+        (self.lead_ms, self.is_final, self.is_unbounded) = (MAX_FUTURE_MS, false, true);
+    }
+
     /// Returns whether saving `self` would add nothing of importance to `saved`.
     pub fn is_covered_by(&self, saved: &Self) -> bool {
         (self.lead_ms, self.is_final) == (saved.lead_ms, saved.is_final)
@@ -55,12 +63,16 @@ pub(super) struct OwnIds {
     end_ms: u64,
     lead_ms: u64,
     saved_lead_ms: u64,
+    /// The reading in the saved record. `None` if the driver keeps no record, or has marked it as unbounded.
+    saved_ms: Option<u64>,
+    retention_ms: u64,
 }
 
 impl OwnIds {
     pub fn new(previous: ProcessRecord) -> Self {
         Self {
             previous,
+            saved_ms: Some(0),
             ..Self::default()
         }
     }
@@ -81,33 +93,70 @@ impl OwnIds {
                 true => self.earlier_ids.clone(),
                 false => TimestampSet::EMPTY,
             },
+            is_unbounded: false,
         }
     }
 
     pub fn handle_saved(&mut self, record: &ProcessRecord) {
         self.saved_lead_ms = record.lead_ms.min(self.lead_ms);
+        self.saved_ms = Some(record.unix_ms);
+    }
+
+    pub fn handle_unbounded_record(&mut self) {
+        (self.saved_lead_ms, self.saved_ms) = (MAX_FUTURE_MS, None);
     }
 
     /// Takes the committee's clock. Returns whether this is its first reading.
     pub fn observe_clock(&mut self, unix_ms: u64, retention_ms: u64, now: Micros) -> bool {
-        self.unix_ms = unix_ms;
+        (self.unix_ms, self.retention_ms) = (unix_ms, retention_ms);
         if self.first_reading.is_some() {
             return false;
         }
         self.first_reading = Some((unix_ms, now));
         let saved_ms = self.previous.unix_ms;
-        let stopped_ms = match unix_ms.checked_sub(saved_ms) {
-            _ if self.previous.is_final => saved_ms,
-            Some(elapsed_ms) => saved_ms + elapsed_ms.min(MAX_UNSAVED_MS),
-            None => saved_ms.saturating_add(LOG_RECORD_INTERVAL / MILLISECOND),
+        let max_duration_ms = match self.previous.is_final {
+            true => 0,
+            false => self.get_previous_max_unsaved_ms(),
         };
-        let lead_ms = self.previous.lead_ms.clamp(MIN_LEAD_MS, MAX_FUTURE_MS);
+        let ids = self.compute_id_range(saved_ms, max_duration_ms, self.previous.lead_ms);
         self.earlier_ids = self.previous.earlier_ids.clone();
-        self.earlier_ids.insert_range(
-            saved_ms.saturating_sub(retention_ms + CLOCK_ERROR_MS)
-                ..stopped_ms.saturating_add(lead_ms + CLOCK_ERROR_MS),
-        );
+        self.earlier_ids.insert_range(ids);
         true
+    }
+
+    fn get_previous_max_unsaved_ms(&self) -> u64 {
+        match self.previous.is_unbounded {
+            true => u64::MAX,
+            false => MAX_UNSAVED_MS,
+        }
+    }
+
+    /// Returns the IDs that a process with `lead_ms` may have opened, if it has stopped by now, and at most
+    /// `max_duration_ms` after the reading `known_ms`.
+    fn compute_id_range(&self, known_ms: u64, max_duration_ms: u64, lead_ms: u64) -> Range<u64> {
+        let elapsed_ms =
+            (self.unix_ms.checked_sub(known_ms)).unwrap_or(LOG_RECORD_INTERVAL / MILLISECOND);
+        let stopped_ms = known_ms.saturating_add(elapsed_ms.min(max_duration_ms));
+        let lead_ms = lead_ms.clamp(MIN_LEAD_MS, MAX_FUTURE_MS);
+        known_ms.saturating_sub(self.retention_ms + CLOCK_ERROR_MS)
+            ..stopped_ms.saturating_add(lead_ms + CLOCK_ERROR_MS)
+    }
+
+    /// Returns the IDs that a sibling with `lead_ms` may have opened before a restart. `heard_ms` is when this
+    /// process last heard a majority of the earlier runs, if it has.
+    pub fn compute_sibling_ids(&self, heard_ms: Option<u64>, lead_ms: u64) -> Range<u64> {
+        match heard_ms {
+            Some(heard_ms) => self.compute_id_range(heard_ms, MAX_UNSAVED_MS, lead_ms),
+            None => self.compute_id_range(
+                self.previous.unix_ms,
+                self.get_previous_max_unsaved_ms(),
+                lead_ms,
+            ),
+        }
+    }
+
+    pub fn get_raised_lead_ms(&self) -> Option<u64> {
+        Some(self.lead_ms).filter(|&lead_ms| lead_ms > MIN_LEAD_MS)
     }
 
     /// Takes an ID that is about to be submitted.
@@ -124,9 +173,15 @@ impl OwnIds {
         is_too_low
     }
 
-    /// Returns whether the saved record covers an ID that is `lead_ms` ahead.
-    pub fn is_saved(&self, lead_ms: u64) -> bool {
+    /// Returns whether the saved record covers an ID that is `lead_ms` ahead of `unix_ms`.
+    pub fn is_saved(&self, lead_ms: u64, unix_ms: u64) -> bool {
         lead_ms <= self.saved_lead_ms.max(MIN_LEAD_MS)
+            && (self.saved_ms).is_none_or(|saved_ms| saved_ms.abs_diff(unix_ms) <= MAX_UNSAVED_MS)
+    }
+
+    /// Returns whether the saved record covers the current lead at the last reading.
+    pub fn is_record_current(&self) -> bool {
+        self.is_saved(self.lead_ms, self.unix_ms)
     }
 
     /// Returns the IDs that the earlier processes may have opened after their last save.

@@ -19,6 +19,12 @@ pub(super) struct ReportWait {
     is_awaited: BTreeMap<u8, bool>,
     /// Until k members have checked the newest restart: the aggregators whose runs follow it. It has no timeout.
     relays: Option<BTreeSet<u8>>,
+    /// The aggregators whose admitted runs k members have checked.
+    #[serde(skip)]
+    checked_runs: BTreeSet<u8>,
+    /// Whether `checked_runs` is a majority. It then serves without the `relays`, which may be one stopped aggregator.
+    #[serde(skip)]
+    has_checked_majority: bool,
 }
 
 impl ReportWait {
@@ -53,9 +59,26 @@ impl ReportWait {
         }
     }
 
+    /// Takes the `status` of the admitted run of `aggregator`.
+    pub fn observe_admitted_run(
+        &mut self,
+        aggregator: u8,
+        status: &LogStatus,
+        aggregator_count: usize,
+    ) {
+        if status.has_min_reports {
+            self.checked_runs.insert(aggregator);
+        } else {
+            self.checked_runs.remove(&aggregator);
+        }
+        self.has_checked_majority = 2 * self.checked_runs.len() > aggregator_count;
+    }
+
     /// Forgets the runs that an earlier process has heard.
     pub fn clear_runs(&mut self) {
         self.is_awaited.clear();
+        self.checked_runs.clear();
+        self.has_checked_majority = false;
     }
 
     /// Returns how many acceptors this process has heard after their recovery.
@@ -64,11 +87,15 @@ impl ReportWait {
     }
 
     pub fn is_awaited(&self, aggregator: u8) -> bool {
-        self.is_awaited.get(&aggregator) == Some(&true)
+        // A checked majority says nothing of the restarts that only another run's history has.
+        let is_unchecked = self.relays.is_some()
+            && self.has_checked_majority
+            && !self.checked_runs.contains(&aggregator);
+        is_unchecked || self.is_awaited.get(&aggregator) == Some(&true)
     }
 
-    /// Returns whether fewer than k members have checked the newest restart.
+    /// Returns whether fewer than k members have checked the newest restart, or else the runs of a majority.
     pub fn lacks_min_reports(&self) -> bool {
-        self.relays.is_some()
+        self.relays.is_some() && !self.has_checked_majority
     }
 }

@@ -4,7 +4,8 @@ use super::used_timestamps::MAX_DRIFT_MS;
 use super::{CommitteeLog, LogCheck};
 use crate::log_history::RestartId;
 use crate::message::SiblingLog;
-use crate::time::Micros;
+use crate::query::MAX_FUTURE_MS;
+use crate::time::{MILLISECOND, Micros};
 
 impl LogCheck {
     /// Returns the state for the siblings. `is_serving` is whether this node counts a quorum's shares.
@@ -12,13 +13,13 @@ impl LogCheck {
         let create_log = |(&committee, log): (&u8, &CommitteeLog)| SiblingLog {
             committee,
             retired_run_ids: log.continuity.list_retired_run_ids(),
-            last_loss: log.continuity.get_last_loss(),
+            loss_restarts: log.continuity.list_loss_restarts(),
             served_restarts: match is_serving && log.is_served() {
                 true => log.continuity.list_recent_restarts(),
                 false => Vec::new(),
             },
             suspects: log.suspects.clone(),
-            unused_timestamps: log.unused_timestamps.get(&self.node).cloned(),
+            unused_timestamps: log.unused_timestamps.clone(),
         };
         self.committees.iter().map(create_log).collect()
     }
@@ -30,7 +31,11 @@ impl LogCheck {
                 continue;
             };
             self.has_urgent_change |= log.continuity.retire_runs(&sibling.retired_run_ids);
-            if let Some(timestamps) = &sibling.unused_timestamps {
+            if let Some(timestamps) = sibling.unused_timestamps.get(&node) {
+                // A node without a record takes over its predecessor's range. Its own would be empty.
+                if !log.unused_timestamps.contains_key(&self.node) {
+                    log.unused_timestamps.clone_from(&sibling.unused_timestamps);
+                }
                 log.unused_timestamps.insert(node, timestamps.clone());
                 // The sibling may have seen a lost vote that this node has not.
                 let own = log.unused_timestamps.get(&self.node);
@@ -45,6 +50,34 @@ impl LogCheck {
 
     pub fn remove_sibling(&mut self, node: u8) {
         self.sibling_logs.remove(&node);
+        self.lead_heard_at.remove(&node);
+        (self.committees.values_mut()).for_each(|log| log.continuity.mark_positions_outdated());
+    }
+
+    pub(super) fn lacks_siblings(&self) -> bool {
+        self.sibling_logs.len() + 1 < self.node_count
+    }
+
+    /// Returns how far this node's query IDs may be ahead, if that exceeds what siblings assume.
+    pub fn get_raised_lead_ms(&self) -> Option<u64> {
+        self.own_ids.get_raised_lead_ms()
+    }
+
+    /// Takes the result of [`Self::get_raised_lead_ms`] at sibling `node`.
+    pub fn handle_sibling_lead(&mut self, node: u8, lead_ms: u64, now: Micros) {
+        self.lead_heard_at.insert(node, now);
+        let known_ms = self.sibling_leads.entry(node).or_default();
+        self.has_urgent_change |= lead_ms > *known_ms;
+        *known_ms = lead_ms.max(*known_ms);
+    }
+
+    /// Forgets the lead of each connected sibling that has not repeated it for [`MAX_FUTURE_MS`].
+    pub(super) fn expire_sibling_leads(&mut self, now: Micros) {
+        self.sibling_leads.retain(|node, _| {
+            !self.sibling_logs.contains_key(node)
+                || now
+                    < *self.lead_heard_at.entry(*node).or_insert(now) + MAX_FUTURE_MS * MILLISECOND
+        });
     }
 
     pub(super) fn list_logs_of_siblings(&self, committee: u8) -> impl Iterator<Item = &SiblingLog> {
@@ -55,14 +88,13 @@ impl LogCheck {
     /// Those runs may then be replaced processes.
     pub(super) fn lacks_sibling_loss(&self, committee: u8, log: &CommitteeLog) -> bool {
         (self.list_logs_of_siblings(committee))
-            .filter_map(|sibling| sibling.last_loss)
-            .any(|id| !log.continuity.has_sighted(id))
+            .any(|sibling| !log.continuity.has_sighted_loss(&sibling.loss_restarts))
     }
 
     /// Returns a sibling that has checked the restart `id`, and has served queries since.
     pub(super) fn find_serving_sibling(&self, committee: u8, id: RestartId) -> Option<&SiblingLog> {
         (self.list_logs_of_siblings(committee))
             .filter(|sibling| sibling.served_restarts.contains(&id))
-            .max_by_key(|sibling| sibling.last_loss)
+            .max_by_key(|sibling| sibling.loss_restarts.first())
     }
 }

@@ -413,3 +413,198 @@ fn record_of_an_earlier_founding_suspects_no_id_that_a_sibling_has_served_since(
     assert_eq!(scenario.find_lookup(NOW_S), Ok(Some(Lookup::AnyValue)));
     assert_eq!(scenario.find_lookup(NOW_S + 2), Ok(None));
 }
+
+#[test]
+fn checked_majority_serves_without_the_only_aggregator_that_has_the_newest_restart() {
+    let mut scenario = Scenario::start();
+    scenario.restart_gateway();
+    scenario.add_restart(2, [Some((1, 10)); 3], true);
+    let mut statuses = vec![create_status(50, 2, &scenario.history); 2];
+    statuses[1].synced.run_id = 51;
+    scenario.add_restart(3, [Some((2, 10)); 3], true);
+    statuses.push(create_status(52, 3, &scenario.history));
+    for (aggregator, status) in (0..).zip(&mut statuses) {
+        status.has_min_reports = false;
+        (scenario.check).check_status(get_address(aggregator), status, 3, 0);
+    }
+    let query_id = QueryKey::create_first_in_bucket(NOW_S).query_id;
+    for (aggregator, status) in (0..2).zip(&mut statuses) {
+        let admission = scenario.check.admit_opening(0, query_id, None);
+        assert_eq!(admission, Err(Rejection::TooFewResponders));
+        status.has_min_reports = true;
+        assert!((scenario.check).check_status(get_address(aggregator), status, 3, 0));
+    }
+    assert_eq!(scenario.check.admit_opening(0, query_id, None), Ok(()));
+    assert!(!(scenario.check).check_shares(get_address(2), statuses[2].synced));
+}
+
+#[test]
+fn returning_node_recognizes_the_loss_of_a_sibling_by_a_concurrent_restart() {
+    let (mut returning, mut sibling) = start_siblings();
+    sibling.history = LogHistory::default();
+    sibling.add_restart(1, [None; 3], false);
+    let mut concurrent = sibling.history.list_restarts()[0].clone();
+    sibling.add_restart(2, [None; 3], true);
+    sibling.start_run(0, 2);
+    returning.handle_sibling_logs(1, sibling.check.list_sibling_logs(false), 0);
+    concurrent.is_complete = true;
+    let mut history = LogHistory::default();
+    history.insert_restart(&concurrent);
+    assert!(returning.check_status(get_address(1), &create_status(99, 1, &history), 3, 0));
+}
+
+/// Returns node 1 of two, which hears the founding runs and its sibling.
+fn start_connected_sibling() -> Scenario {
+    let (sibling, mut scenario) = start_siblings();
+    (scenario.check).handle_sibling_logs(0, sibling.list_sibling_logs(true), 0);
+    scenario.run_clock(NOW_S + 1, 100);
+    (0..3).for_each(|aggregator| drop(scenario.start_run(aggregator, 2)));
+    scenario
+}
+
+fn restart_without_markers(scenario: &mut Scenario, unix_s: u64) {
+    scenario.add_restart(3, [Some((2, 10)); 3], true);
+    scenario.start_run(0, 3);
+    scenario.run_clock(unix_s, 1);
+}
+
+#[test]
+fn restart_without_markers_makes_the_ids_of_a_disconnected_sibling_suspect() {
+    for is_disconnected in [false, true] {
+        let mut scenario = start_connected_sibling();
+        if is_disconnected {
+            scenario.check.remove_sibling(0);
+        }
+        restart_without_markers(&mut scenario, NOW_S + 110);
+        let expected = is_disconnected.then_some(Lookup::AnyValue);
+        assert_eq!(scenario.find_lookup(NOW_S + 100), Ok(expected));
+        assert_eq!(scenario.find_lookup(NOW_S + 112), Ok(None));
+    }
+}
+
+#[test]
+fn lead_of_a_sibling_outlives_a_crash_and_expires_while_it_is_connected() {
+    for (connected_s, expected) in [(1, Some(Lookup::AnyValue)), (61, None)] {
+        let mut scenario = start_connected_sibling();
+        scenario.check.handle_sibling_lead(0, 50_000, scenario.now);
+        scenario.run_clock(NOW_S + 101, connected_s);
+        scenario.check = LogCheck::from_record(scenario.check.create_record(scenario.now), 1, 2);
+        let restarted_s = NOW_S + 101 + connected_s;
+        restart_without_markers(&mut scenario, restarted_s);
+        assert_eq!(scenario.find_lookup(restarted_s + 45), Ok(expected));
+    }
+}
+
+#[test]
+fn clocks_that_are_far_ahead_at_a_restart_extend_no_range_of_a_sibling() {
+    let mut scenario = start_connected_sibling();
+    scenario.check.remove_sibling(0);
+    scenario.run_clock(NOW_S + DAY_S, 1);
+    restart_without_markers(&mut scenario, NOW_S + DAY_S + 1);
+    assert_eq!(
+        scenario.find_lookup(NOW_S + 100),
+        Ok(Some(Lookup::AnyValue))
+    );
+    assert_eq!(scenario.find_lookup(NOW_S + 132), Ok(None));
+}
+
+#[test]
+#[should_panic(expected = "the ID can get a second answer")]
+fn known_issue_a_node_that_was_down_reopens_an_id_of_a_sibling_that_is_down_now() {
+    let mut scenario = start_connected_sibling();
+    scenario.check.is_stopped = true;
+    scenario.check = LogCheck::from_record(scenario.check.create_record(scenario.now), 1, 2);
+    // The sibling answers an ID at NOW_S + 200 and crashes, and the disks return to NOW_S + 150.
+    restart_without_markers(&mut scenario, NOW_S + 210);
+    assert!(
+        scenario.check_id(NOW_S + 200).is_err(),
+        "the ID can get a second answer"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the ID can get a second answer")]
+fn known_issue_a_crash_and_old_disks_let_a_lookup_open_an_unchosen_value() {
+    let mut scenario = Scenario::start();
+    // The gateway answers an ID at NOW_S, and the disks return to the saved positions. One has another value for it.
+    scenario.crash_gateway();
+    scenario.add_restart(2, [Some((1, 10)); 3], true);
+    scenario.start_run(0, 2);
+    scenario.run_clock(NOW_S + 1, 1);
+    assert!(
+        matches!(
+            scenario.find_lookup(NOW_S),
+            Ok(Some(Lookup::VotedBefore(_))) | Err(_)
+        ),
+        "the ID can get a second answer"
+    );
+}
+
+fn reserve_id_at(scenario: &mut Scenario, unix_s: u64, lead_s: u64) -> bool {
+    scenario.run_clock(unix_s, 1);
+    let query_id = QueryKey::create_first_in_bucket(unix_s + lead_s).query_id;
+    scenario.check.reserve_query_id(query_id, unix_s * 1000)
+}
+
+#[test]
+fn id_waits_for_a_save_after_a_start_and_once_the_saved_record_is_too_old() {
+    let mut scenario = Scenario::start();
+    scenario.restart_gateway();
+    assert!(!reserve_id_at(&mut scenario, NOW_S + 1, 0));
+    let record = scenario.check.create_record(scenario.now);
+    scenario.check.handle_saved(&record);
+    assert!(reserve_id_at(&mut scenario, NOW_S + 31, 0));
+    assert!(!reserve_id_at(&mut scenario, NOW_S + 32, 0));
+    assert!(!scenario.check.is_save_overdue(scenario.now + SAVE_TIMEOUT));
+    assert!(scenario.check.is_save_overdue(scenario.now + SECOND));
+}
+
+#[test]
+fn unbounded_record_admits_every_id_and_makes_it_suspect_after_a_crash() {
+    let mut scenario = Scenario::start();
+    scenario.check.is_stopped = true;
+    let mut record = scenario.check.create_record(scenario.now);
+    scenario.check = LogCheck::from_record(record.clone(), 0, 1);
+    scenario.check.handle_unbounded_record();
+    assert!(reserve_id_at(&mut scenario, NOW_S + 1000, 45));
+    record.mark_unbounded();
+    scenario.check = LogCheck::from_record(record, 0, 1);
+    scenario.add_restart(2, [Some((1, 10)); 3], true);
+    scenario.start_run(0, 2);
+    scenario.run_clock(NOW_S + 1001, 1);
+    assert_eq!(
+        scenario.find_lookup(NOW_S + 1045),
+        Ok(Some(Lookup::AnyValue))
+    );
+    assert_eq!(scenario.find_lookup(NOW_S + 1062), Ok(None));
+}
+
+#[test]
+fn replaced_or_added_node_keeps_the_ids_after_a_loss_exempt() {
+    let (mut predecessor, mut scenario) = start_siblings();
+    // Both nodes have run for 100 s.
+    predecessor.observe_clock((NOW_S + 1) * 1000, DAY_S * 1000, scenario.now + SECOND);
+    scenario.run_clock(NOW_S + 1, 100);
+    scenario.empty_all_disks();
+    assert!(scenario.run_clock(NOW_S + 101, 1));
+    predecessor.observe_clock((NOW_S + 101) * 1000, DAY_S * 1000, scenario.now);
+    let status = create_status(99, 1, &scenario.history);
+    let query_id = QueryKey::create_first_in_bucket(NOW_S + 110).query_id;
+    assert!(scenario.check_id(NOW_S + 110).is_err());
+    for mut node in [
+        predecessor,
+        LogCheck::from_record(LogRecord::default(), 0, 2),
+    ] {
+        node.check_status(get_address(0), &status, 3, 0);
+        node.set_relayed_losses(get_address(0), scenario.check.get_suspect_ids(0));
+        node.observe_clock((NOW_S + 101) * 1000, DAY_S * 1000, scenario.now);
+        node.handle_sibling_logs(1, scenario.check.list_sibling_logs(false), scenario.now);
+        (scenario.check).handle_sibling_logs(0, node.list_sibling_logs(false), scenario.now);
+        assert_eq!(scenario.find_lookup(NOW_S + 110), Ok(None));
+        assert_eq!(node.check_query_id(0, query_id), Ok(None));
+        assert!(scenario.check_id(NOW_S + 50).is_err());
+    }
+    scenario.check = LogCheck::from_record(scenario.check.create_record(scenario.now), 1, 3);
+    assert_eq!(scenario.find_lookup(NOW_S + 110), Ok(None));
+    assert!(scenario.check_id(NOW_S + 50).is_err());
+}
