@@ -277,6 +277,8 @@ fn nodes_that_have_missed_more_restarts_than_a_history_holds_find_no_loss() {
         restart_together(&mut cluster, &A[..3], UnsyncedLost);
         cluster.run_for(SECOND);
     }
+    // The stopped sibling may have used IDs until 1 s after the last recovery.
+    cluster.run_for(SECOND);
     let request = decide_request(&mut cluster, QUERIER);
     returning.iter().for_each(|&node| cluster.start_node(node));
     cluster.run_for(SECOND);
