@@ -13,7 +13,7 @@ use nilhaven_protocol::message::{
     MemberMessage, MemberQuery, Message, MessageError, Ping, Prepare, PrepareKind, Status, Submit,
 };
 use nilhaven_protocol::node::Node as _;
-use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId};
+use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId, QueryKey};
 use nilhaven_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use nilhaven_protocol::timing::{QUERY_DEADLINE, QUERY_LIFETIME};
 use nilhaven_protocol::tuning::Tuning;
@@ -220,6 +220,60 @@ fn is_prepare_answered(wait: Micros) -> bool {
 fn an_acceptor_drops_a_prepare_that_has_outlived_its_queries() {
     assert!(is_prepare_answered(QUERY_LIFETIME - 1));
     assert!(!is_prepare_answered(QUERY_LIFETIME));
+}
+
+/// Returns whether aggregator 2 overrides the promise to aggregator 1, once that has been silent for `silence`.
+fn is_takeover_promised(silence: Micros) -> bool {
+    let mut node = start_coordinator();
+    let mut send_prepare = |sender: u8, kind, time| {
+        let prepare = Message::from(AcceptorMessage::Prepare(Prepare {
+            roster: u32::MAX,
+            ballot: Ballot {
+                epoch: node.get_coordinator().get_acceptor_state().usable_epoch,
+                round: sender.into(),
+                incarnation: sender.into(),
+            },
+            kind,
+            keys: vec![QueryKey {
+                member: MEMBER,
+                query_id: QueryId((1_000u128 << 80).to_be_bytes()),
+            }],
+            background_count: 0,
+        }));
+        let (peer, now) = (POSITION.get_node(sender), create_now(time));
+        node.handle_frame(peer, &prepare.encode(), now).unwrap();
+        node.handle_timeout(now);
+        while let Some(job) = node.poll_job() {
+            node.handle_job_output((job.run)(time), now);
+            node.handle_sync_result(Ok(node.get_store().unwrap().get_last_sequence()));
+            node.handle_timeout(now);
+        }
+        let frames = std::iter::from_fn(|| node.poll_transmit());
+        let mut replies = frames
+            .filter(|frame| frame.destination == peer)
+            .flat_map(|frame| {
+                Vec::from_iter(Message::decode_frame(
+                    POSITION.get_node(0),
+                    peer,
+                    &frame.bytes,
+                ))
+            });
+        let promise = replies.find_map(|message| match message.unwrap() {
+            Message::Coordinator(CoordinatorMessage::Promise(promise)) => Some(promise),
+            _ => None,
+        });
+        promise.unwrap().exceptions.is_empty()
+    };
+    // By then the committee's clock has passed the acceptor's watermark.
+    let prepared_at = READY_AT + 5 * MILLISECOND;
+    assert!(send_prepare(1, PrepareKind::Ordinary, prepared_at));
+    send_prepare(2, PrepareKind::Takeover(0b010), prepared_at + silence)
+}
+
+#[test]
+fn a_takeover_preempts_only_a_coordinator_that_the_acceptor_does_not_hear() {
+    assert!(!is_takeover_promised(5 * MILLISECOND));
+    assert!(is_takeover_promised(10 * MILLISECOND));
 }
 
 #[test]

@@ -38,6 +38,14 @@ static OVERLOAD_WITH_RETRIES: LazyLock<Vec<LoadResult>> = LazyLock::new(|| {
     run_seeds(&get_load("overload-retries", SCALE), 0..OVERLOAD_SEED_COUNT).unwrap()
 });
 
+/// A gateway with one core, which has no query threads.
+static SMALL_GATEWAY_OVERLOAD: LazyLock<(Load, Vec<LoadResult>)> = LazyLock::new(|| {
+    let mut load = get_load("gateway-overload", SCALE);
+    load.hardware.has_large_gateways = false;
+    let results = run_seeds(&load, 0..OVERLOAD_SEED_COUNT).unwrap();
+    (load, results)
+});
+
 fn measure_named_load(name: &str) -> Summary {
     measure_load(&get_load(name, SCALE), SEED_COUNT)
 }
@@ -90,13 +98,19 @@ fn check_overloaded_refusals(summary: &Summary) {
 #[track_caller]
 fn check_overload(load: &Load, best_rate: f64) {
     let results = run_seeds(load, 0..OVERLOAD_SEED_COUNT).unwrap();
-    check_overload_results(load, &results, best_rate);
+    check_late_fraction(load, &results);
+    check_final_rate(load, &results, best_rate);
 }
 
-/// Checks that under 0.1% of the queries are late, and that 90% of `best_rate` remain. A run is far shorter than
-/// a real overload, so only its last second counts towards the rate.
 #[track_caller]
-fn check_overload_results(load: &Load, results: &[LoadResult], best_rate: f64) {
+fn check_late_fraction(load: &Load, results: &[LoadResult]) {
+    let summary = Summary::new(load, results);
+    check_summary(&summary, summary.late_fraction < 0.001, "under 0.001 late");
+}
+
+/// Checks that 90% of `best_rate` remain. A run is far shorter than a real overload, so only its last second counts.
+#[track_caller]
+fn check_final_rate(load: &Load, results: &[LoadResult], best_rate: f64) {
     let summary = Summary::new(load, results);
     let count_final_verdicts = |result: &LoadResult| {
         let since = result.started_at + load.measured.duration - SECOND;
@@ -109,10 +123,8 @@ fn check_overload_results(load: &Load, results: &[LoadResult], best_rate: f64) {
     let rate = load.hardware.scale * verdict_count as f64 / results.len() as f64;
     check_summary(
         &summary,
-        rate >= 0.9 * best_rate && summary.late_fraction < 0.001,
-        &format!(
-            "under 0.001 late, and 90% of {best_rate:.0} verdicts in the last second, which had {rate:.0}"
-        ),
+        rate >= 0.9 * best_rate,
+        &format!("90% of {best_rate:.0} verdicts in the last second, which had {rate:.0}"),
     );
 }
 
@@ -203,7 +215,10 @@ fn an_overload_from_the_first_second_leaves_most_verdicts() {
 #[test]
 fn an_overload_with_three_immediate_retries_leaves_most_verdicts() {
     let load = get_load("overload-retries", SCALE);
-    check_overload_results(&load, &OVERLOAD_WITH_RETRIES, *BEST_VERDICT_RATE);
+    for results in OVERLOAD_WITH_RETRIES.chunks(1) {
+        check_late_fraction(&load, results);
+    }
+    check_final_rate(&load, &OVERLOAD_WITH_RETRIES, *BEST_VERDICT_RATE);
 }
 
 #[test]
@@ -258,20 +273,25 @@ fn known_issue_verdicts_omit_running_members_at_the_peak() {
 
 /// The target applies to each run, and only their mean meets it.
 #[test]
-#[should_panic(expected = "expected under 0.001 late, and 90%")]
+#[should_panic(expected = "expected 90% of")]
 fn known_issue_an_overload_with_three_immediate_retries_misses_its_target_in_some_runs() {
     let load = get_load("overload-retries", SCALE);
     for results in OVERLOAD_WITH_RETRIES.chunks(1) {
-        check_overload_results(&load, results, *BEST_VERDICT_RATE);
+        check_final_rate(&load, results, *BEST_VERDICT_RATE);
     }
 }
 
-/// A gateway with one core, which has no query threads.
 #[test]
-#[should_panic(expected = "expected under 0.001 late, and 90%")]
+#[should_panic(expected = "expected 90% of")]
 fn known_issue_a_small_gateway_collapses_at_eight_times_its_capacity() {
-    let mut load = get_load("gateway-overload", SCALE);
-    load.hardware.has_large_gateways = false;
+    let (load, results) = &*SMALL_GATEWAY_OVERLOAD;
     let best_rate = measure_verdict_rate(load.clone(), load.measured.rate / 8.0);
-    check_overload(&load, best_rate);
+    check_final_rate(load, results, best_rate);
+}
+
+#[test]
+#[should_panic(expected = "expected under 0.001 late")]
+fn known_issue_a_small_gateway_responds_late_at_eight_times_its_capacity() {
+    let (load, results) = &*SMALL_GATEWAY_OVERLOAD;
+    check_late_fraction(load, results);
 }

@@ -164,7 +164,11 @@ impl<S: DecisionStore> Registers<S> {
                 && !promise.is_released
                 && now < promise.promised_at + IN_FLIGHT_TIME
         });
-        if ballot < highest || (is_in_flight_elsewhere && prepare.kind != PrepareKind::Preempting) {
+        let preempts = matches!(
+            prepare.kind,
+            PrepareKind::Preempting | PrepareKind::Takeover(_)
+        );
+        if ballot < highest || (is_in_flight_elsewhere && !preempts) {
             return Ok(Some(PromiseException::Blocked(highest)));
         }
         let promise = PromisedBallot {

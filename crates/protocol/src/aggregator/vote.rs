@@ -31,12 +31,14 @@ impl Vote {
         let all_shares = checked.compute_shares(self.aggregator, &self.indices, self.synced);
         for (&index, shares) in self.indices.iter().zip(&all_shares) {
             let member = accept.proposal.entries[index].key.member;
-            let slack_ms = accept.share_slacks[index][usize::from(self.aggregator)];
+            let slacks_ms = &accept.share_slacks[index];
+            let slack = Micros::from(slacks_ms[usize::from(self.aggregator)]) * MILLISECOND;
+            let is_urgent = slacks_ms.iter().all(|&slack_ms| slack_ms == 0);
             for node in list_nodes(accept.gateways[index]) {
                 outbox.send_by(
                     NodeId::Member { member, node },
                     AggregatorMessage::Shares(shares.clone()),
-                    self.voted_at + Micros::from(slack_ms) * MILLISECOND,
+                    if is_urgent { 0 } else { self.voted_at + slack },
                 );
             }
         }

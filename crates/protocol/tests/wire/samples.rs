@@ -467,6 +467,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
         PrepareKind::Ordinary,
         PrepareKind::Preempting,
         PrepareKind::RetryOnly,
+        PrepareKind::Takeover(0b100),
     ];
     let mut messages = Vec::from(kinds.map(|kind| {
         AcceptorMessage::Prepare(Prepare {

@@ -4,7 +4,7 @@ use nilhaven_manifest::NodeId;
 use nilhaven_protocol::member::AggregatorAddress;
 use nilhaven_protocol::message::{
     self, AcceptorMessage, AggregatorMessage, BatchReply, CoordinatorMessage, MemberMessage,
-    Message, StandbyReply,
+    Message, PrepareKind, StandbyReply,
 };
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::time::Micros;
@@ -275,10 +275,9 @@ impl Cluster {
                 );
             }
             (Message::Acceptor(AcceptorMessage::Prepare(prepare)), sender, _) => {
-                let kind = if prepare.kind == message::PrepareKind::Preempting {
-                    "preempt"
-                } else {
-                    "prepare"
+                let kind = match prepare.kind {
+                    PrepareKind::Preempting | PrepareKind::Takeover(_) => "preempt",
+                    PrepareKind::Ordinary | PrepareKind::RetryOnly => "prepare",
                 };
                 prepare
                     .keys

@@ -4,8 +4,8 @@
 
 use super::Coordinator;
 use crate::message::{
-    Accept, AcceptorMessage, CoordinatorMessage, Handoff, MAX_HANDOFF_QUERIES, MemberQuery, Outbox,
-    list_nodes,
+    Accept, AcceptorMessage, CoordinatorMessage, Handoff, MAX_HANDOFF_QUERIES, MemberQuery,
+    NodeBits, Outbox, Prepare, PrepareKind, list_nodes,
 };
 use crate::time::{Micros, Now};
 use crate::timing::{HEARTBEAT_INTERVAL, MIN_MARGIN};
@@ -53,6 +53,17 @@ impl Coordinator {
             .min(now + MAX_PREPARE_DELAY)
     }
 
+    /// Makes `prepare` ordinary if it takes over from coordinators that work. One lost packet silences a
+    /// link for longer than the suspicion timeout, but only that link.
+    pub(in crate::aggregator) fn demote_false_takeover(&self, prepare: &mut Prepare, now: Micros) {
+        if let PrepareKind::Takeover(suspected) = prepare.kind {
+            let local = NodeBits::from(!self.is_isolated()) << self.position.aggregator;
+            if suspected & !(self.peers.get_working(now) | local) == 0 {
+                prepare.kind = PrepareKind::Ordinary;
+            }
+        }
+    }
+
     /// Starts a second attempt at the queries of suspected peers that can still finish in time. It only
     /// scores them at first; see [`Self::get_prepare_time`].
     pub(super) fn take_over_queries(&mut self, now: Now, outbox: &mut Outbox) {
@@ -84,7 +95,9 @@ impl Coordinator {
                     < query.submit.cut_off.saturating_add(4 * MIN_MARGIN);
                 if is_in_time || self.peers.is_disconnected(peer) {
                     // If the query is refused, its gateway's hedge remains.
+                    let key = query.get_key();
                     let result = self.admit_query(query, Origin::Takeover, now, outbox);
+                    self.proposer.observe_handoff(peer, [key], time);
                     self.takeover_count += u64::from(result.is_ok());
                 }
             }

@@ -98,6 +98,31 @@ fn a_coordinator_that_is_heard_again_has_until_the_cut_off_for_its_accept() {
 }
 
 #[test]
+fn a_working_coordinator_that_has_the_query_is_not_preempted_at_the_cut_off() {
+    let mut proposer = start_takeover();
+    proposer.observe_handoff(2, [KEY], 0);
+    (proposer.failed_peers, proposer.takeover_peers) = (0, 0);
+    add_value(&mut proposer);
+    assert!(!is_prepared_locally(
+        &mut proposer,
+        CUT_OFF + MAX_MARGIN - 1
+    ));
+    assert!(is_prepared_locally(&mut proposer, CUT_OFF + MAX_MARGIN));
+}
+
+#[test]
+fn a_delayed_prepare_waits_while_a_working_coordinator_has_the_query() {
+    let mut proposer = Proposer::new(POSITION, 0, StdRng::seed_from_u64(0));
+    proposer.start_query(KEY, 0, &create_submit(FIRST_COORDINATOR), 0);
+    proposer.delay_prepare(KEY, 0);
+    proposer.observe_handoff(2, [KEY], 0);
+    proposer.failed_peers = 0;
+    assert!(!proposer.handle_tick(0, 0));
+    proposer.failed_peers = FIRST_COORDINATOR;
+    assert!(proposer.handle_tick(0, 0));
+}
+
+#[test]
 fn the_accept_of_a_coordinator_that_is_heard_again_is_not_voided() {
     let mut proposer = start_takeover();
     (proposer.failed_peers, proposer.takeover_peers) = (0, 0);
