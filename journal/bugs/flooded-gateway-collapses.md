@@ -9,4 +9,4 @@
 **Why it stays open.** No admission rule makes one thread answer more requests than it can read. [Reading fewer](../design/admission-window.md#one-gateway) leaves the others without any answer.
 A [separate runtime for HTTP](../measurements/member-step-cost.md#refusing-queries) was tried, and gave no verdict under the largest floods. With further cores, [query threads](../design/gateway-threads.md) start by themselves, which moves the limit.
 
-**Test.** `known_issue_a_small_gateway_collapses_at_eight_times_its_capacity` in the simulator.
+**Tests.** `known_issue_a_small_gateway_collapses_at_eight_times_its_capacity` and `known_issue_a_small_gateway_responds_late_at_eight_times_its_capacity` in the simulator.

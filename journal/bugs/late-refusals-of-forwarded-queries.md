@@ -17,3 +17,4 @@ Any change of a message's length draws anew, so the test can fail again for that
 **Packet loss.** With query protocol 6, `packet_loss_loses_few_queries` measured 0.99925 against its limit of 0.9995, with and without this margin. A draft whose messages differed by a few bytes had passed.
 In seeds 0 to 31, of about 8,500 queries each, protocol 5 lost 46 queries and protocol 6 lost 109. In seeds 32 to 79 they lost 155 and 151.
 The limit allows 34 in eight seeds, and a single stall loses 20 to 40. Of those ten groups of eight seeds, protocol 5 exceeds it in two and protocol 6 in four.
+Its causes were older: see [takeovers after a lost packet](takeovers-after-a-lost-packet.md).

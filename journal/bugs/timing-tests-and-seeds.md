@@ -47,3 +47,10 @@ and the noisy load gives 0.99988.
 So the noisy load's 0.9999 is now the expected failure. **Its regular test requires 0.9998, which is less than before**; the alternative was no regular limit at all.
 The passes of short pauses and of `a_high_load_does_not_congest_the_network` are luck: other seeds give the latter 0.986 against its 0.995. All three need enough seeds to mean something,
 at ten minutes of CPU time for 48, and a query path that meets their limits on average.
+
+## Later
+
+[Fewer false takeovers](takeovers-after-a-lost-packet.md) moved packet loss well inside its limit. Short pauses still pass by their seeds.
+
+The overload tests checked lateness and the rate in one assertion, so late responses could pass as the known issue of a low rate. They are now two checks.
+The overload with retries must be in time in each run, and a small gateway's late responses are an expected failure of their own.
