@@ -52,5 +52,8 @@ at ten minutes of CPU time for 48, and a query path that meets their limits on a
 
 [Fewer false takeovers](takeovers-after-a-lost-packet.md) moved packet loss well inside its limit. Short pauses still pass by their seeds.
 
+The noisy load has its limit of 0.9999 again. Its mean on other seeds is 0.99994 to 0.99996, with or without those changes, so a group of eight can still miss it.
+The first eight seeds then happened to lose nothing, although 5 of 32 others did. The expected failures of the noisy load and of packet loss therefore go on to 48 seeds, until a group misses the target.
+
 The overload tests checked lateness and the rate in one assertion, so late responses could pass as the known issue of a low rate. They are now two checks.
 The overload with retries must be in time in each run, and a small gateway's late responses are an expected failure of their own.

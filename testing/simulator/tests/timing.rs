@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | high load | verdict fraction 0.999, recall 0.995 | 0.995, 0.993 |
 //! | isolation of a coordinator | under 100 lost queries | 250 |
-//! | noisy machines | verdict fraction 0.9999 | 0.9998 |
+//! | noisy machines | verdict fraction 0.9999 in every run | 0.9999 in the mean |
 //! | packet loss | verdict fraction 0.9999 | 0.9995 |
 
 use std::sync::LazyLock;
@@ -57,6 +57,16 @@ fn get_load(name: &str, scale: f64) -> Load {
 
 fn measure_load(load: &Load, seed_count: u64) -> Summary {
     Summary::new(load, &run_seeds(load, 0..seed_count).unwrap())
+}
+
+/// Yields `first`, the summary of the first [`SEED_COUNT`] seeds, and then runs five further groups on demand.
+fn measure_seed_groups(name: &str, first: &Summary) -> impl Iterator<Item = Summary> {
+    let load = get_load(name, SCALE);
+    let further = (1..6).map(move |index| {
+        let seeds = index * SEED_COUNT..(index + 1) * SEED_COUNT;
+        Summary::new(&load, &run_seeds(&load, seeds).unwrap())
+    });
+    std::iter::once(first.clone()).chain(further)
 }
 
 fn measure_near_capacity(seed_count: u64) -> Summary {
@@ -161,19 +171,21 @@ fn noisy_machines_cause_no_harmful_takeover_at_the_peak() {
         is_harmless,
         "at most 0.001 rejected accepts per query",
     );
-    check_service(summary, 0.9998, 0.998);
+    check_service(summary, 0.9999, 0.998);
     check_overloaded_refusals(summary);
 }
 
-/// The target applies to each run. The mean of eight seeds lies on either side of it by chance.
+/// The target applies to each run, and about one run in five misses it.
 #[test]
 #[should_panic(expected = "expected a verdict fraction of 0.9999 in every run")]
 fn known_issue_noisy_machines_miss_their_target_at_the_peak() {
-    check_summary(
-        &NOISY,
-        NOISY.min_verdict_fraction >= 0.9999,
-        "a verdict fraction of 0.9999 in every run",
-    );
+    for summary in measure_seed_groups("noisy", &NOISY) {
+        check_summary(
+            &summary,
+            summary.min_verdict_fraction >= 0.9999,
+            "a verdict fraction of 0.9999 in every run",
+        );
+    }
 }
 
 #[test]
@@ -254,14 +266,13 @@ fn known_issue_the_isolation_of_the_busiest_coordinator_loses_100_queries() {
     );
 }
 
-/// The mean of 64 seeds is 0.9997, but eight seeds can meet the target by chance.
+/// The mean is just below 0.9999, so eight seeds can meet the target by chance.
 #[test]
 #[should_panic(expected = "expected a verdict fraction of 0.9999 and")]
 fn known_issue_packet_loss_misses_its_target() {
-    check_service(&PACKET_LOSS, 0.9999, 0.998);
-    let load = get_load("packet-loss", SCALE);
-    let results = run_seeds(&load, SEED_COUNT..2 * SEED_COUNT).unwrap();
-    check_service(&Summary::new(&load, &results), 0.9999, 0.998);
+    for summary in measure_seed_groups("packet-loss", &PACKET_LOSS) {
+        check_service(&summary, 0.9999, 0.998);
+    }
 }
 
 #[test]
