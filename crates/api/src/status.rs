@@ -182,6 +182,9 @@ pub struct StoreState {
     /// Identifiers that the scoring service fails on, although it scores others.
     #[serde(default)]
     pub failing_count: u64,
+    /// While the scoring service sweeps all identifiers, an opaque value that changes as that advances.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sweep_position: Option<String>,
     /// Why the node's latest attempt to update levels from its scoring service failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring_error: Option<String>,

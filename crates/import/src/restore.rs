@@ -15,7 +15,7 @@ use std::{
 use futures::{Stream, StreamExt, TryStreamExt};
 use nilhaven_api::{
     EncryptedDisputes, HistoryState, LossAcceptanceRequest, ReportOutcome, RetractionRestore,
-    TokenRestoreReceipt,
+    StoreState, TokenRestoreReceipt,
 };
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::StorageKeys;
@@ -178,14 +178,14 @@ pub async fn restore_backup(
 /// Returns whether the store with `generation_id` has started a new history. It waits for as long as
 /// a scoring service makes progress with the restored reports.
 async fn accept_loss(client: &Client, generation_id: Option<String>) -> Result<bool, ImportError> {
-    let (acceptance, mut applied_index) = (LossAcceptanceRequest { generation_id }, 0);
+    let (acceptance, mut earlier) = (LossAcceptanceRequest { generation_id }, None);
     loop {
         let error = match client.accept_loss_of(&acceptance).await {
             Ok(receipt) => return Ok(receipt.new_history),
             Err(error) => error,
         };
         let store = client.get_status().await?.node.store.unwrap_or_default();
-        if !(error.is_transient() && is_sweep_advancing(&store, applied_index)) {
+        if !(error.is_transient() && is_sweep_advancing(&store, earlier.as_ref())) {
             let has_started = store.history == Some(HistoryState::Current)
                 && store.generation_id == acceptance.generation_id;
             let option = (acceptance.generation_id).map(|id| format!(" --generation-id {id}"));
@@ -195,13 +195,24 @@ async fn accept_loss(client: &Client, generation_id: Option<String>) -> Result<b
                 false => ImportError::LossNotAccepted { option, error },
             });
         }
-        applied_index = store.applied_index;
+        earlier = Some(store);
     }
 }
 
 /// A `scoring_error` says nothing of that, since a sweep passes the identifiers that the service refuses.
-fn is_sweep_advancing(store: &nilhaven_api::StoreState, earlier_index: u64) -> bool {
-    store.history == Some(HistoryState::Behind) && store.applied_index > earlier_index
+/// Neither does `applied_index`, which each retry raises.
+fn is_sweep_advancing(store: &StoreState, earlier: Option<&StoreState>) -> bool {
+    let get_progress = |store: &StoreState| {
+        let position = store.sweep_position.clone();
+        (
+            position,
+            store.unscored_count,
+            store.failing_count,
+            store.rescored_index,
+        )
+    };
+    store.history == Some(HistoryState::Behind)
+        && earlier.is_none_or(|earlier| get_progress(earlier) != get_progress(store))
 }
 
 /// Returns the batches of the lines of `file` that have one of `kinds`.
@@ -378,13 +389,18 @@ mod tests {
 
     #[test]
     fn a_refused_identifier_does_not_end_the_wait_for_an_advancing_sweep() {
-        let store = nilhaven_api::StoreState {
+        let earlier = StoreState {
             history: Some(HistoryState::Behind),
             scoring_error: Some("the scoring service refuses an identifier".to_owned()),
             applied_index: 8,
             ..Default::default()
         };
-        assert!(is_sweep_advancing(&store, 7));
-        assert!(!is_sweep_advancing(&store, 8));
+        let mut store = StoreState {
+            applied_index: 9,
+            ..earlier.clone()
+        };
+        assert!(!is_sweep_advancing(&store, Some(&earlier)));
+        store.sweep_position = Some("8000000000000000".to_owned());
+        assert!(is_sweep_advancing(&store, Some(&earlier)));
     }
 }

@@ -248,6 +248,7 @@ impl Node {
             awaits_first_sweep: current.progress.awaits_first_sweep(),
             rescored_index: current.progress.get_published_sweep_index(),
             failing_count: current.progress.count_failing(),
+            sweep_position: current.progress.service.sweep.map(|(_, hash)| hash),
             scoring_error: (self.scoring_service.iter())
                 .filter_map(ScoringService::get_error)
                 .chain(current.progress.describe_failing_identifiers())

@@ -51,6 +51,8 @@ pub struct StoreStatus {
     pub rescored_index: u64,
     /// Identifiers that the scoring service fails on, although it scores others.
     pub failing_count: u64,
+    /// The search hash that a running sweep has reached.
+    pub sweep_position: Option<u64>,
     /// Why this node's latest attempt to update levels from its scoring service failed.
     pub scoring_error: Option<String>,
     /// Reports that count.

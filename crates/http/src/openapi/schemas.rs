@@ -395,6 +395,7 @@ fn build_status_schemas() -> Value {
         "unscored_count": describe_count("Identifiers that await the scoring service."),
         "rescored_index": describe_count("Every identifier has been scored since this log index."),
         "failing_count": describe_count("Identifiers that the scoring service fails on, although it scores others."),
+        "sweep_position": describe_type("string", "While the scoring service sweeps all identifiers, an opaque value that changes as that advances."),
         "clock_error": describe_type("string", "Why the time is unknown, or the error of the node's clock."),
         "scoring_error": describe_type("string", "Why the scoring service's levels are not updated."),
         "history": describe_enum(&nilhaven_api::HistoryState::ALL),
@@ -448,7 +449,7 @@ fn build_status_schemas() -> Value {
     json!({
         "Status": describe_object(status, &["staged", "staged_members", "max_report_age_days", "recommended_scorer", "store", "coverage", "import_per_s", "remaining_import_identifiers", "token_proof_key", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
-        "StoreState": describe_object(store, &["scoring_error", "clock_error", "history", "kept_quarantines"]),
+        "StoreState": describe_object(store, &["sweep_position", "scoring_error", "clock_error", "history", "kept_quarantines"]),
         "Coverage": describe_object(coverage, &[]),
         "StagedMember": describe_object(staged_member, &[]),
         "MemberHealth": describe_object(member, &[]),

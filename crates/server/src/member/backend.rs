@@ -82,6 +82,7 @@ impl Node {
             unscored_count: status.unscored_count,
             rescored_index: status.rescored_index,
             failing_count: status.failing_count,
+            sweep_position: (status.sweep_position).map(|hash| format!("{hash:016x}")),
             scoring_error: status.scoring_error,
             kept_quarantines: (self.store.list_kept_quarantines().iter())
                 .map(|path| path.display().to_string())
