@@ -10,3 +10,9 @@
 would overwrite such an amendment whenever the follower missed the state before it. **Cost:** that case now needs the operator's decision.
 
 **Test.** `last_write_is_selected_and_a_revision_from_before_a_loss_is_not`.
+
+## What stays open
+
+The independent tester of this fix, a model, showed that a reused ID is still silent if no file has the earlier report's first revision: the amended report overwrites the later one, with the exit status 0.
+The files alone cannot tell that from an old disk's first revision. Not yet tried: the member could compare the amended line's checksum of its original save with the report that it has, and refuse another.
+**Test:** `known_issue_a_later_history_reuses_the_id_of_a_report_whose_first_revision_no_file_has`, which is expected to fail.

@@ -13,3 +13,6 @@ An element's key can be mapped by its path. `level` beside `report_level` stops 
 **Cost.** A column with the value `victim` needs `--column ignore=NAME`, unless its name describes the case, as `source` does. A role in a code or an unlisted language stays undetectable.
 
 **Tests.** `crates/import/tests/layouts/roles.rs`.
+
+The independent tester of this fix, a model, found that `contact_role`, `Contact Type`, `resource_role` and `originator_role` passed as attributes of the case, since `contact`, `source` and `origin`
+matched within any name. They now match only as such an attribute, and those names are cases of the same test.

@@ -6,7 +6,9 @@
 
 **Cause.** Every column that rarely changes was part of a row's identity.
 
-**Fix.** If a column can name customers, only such columns count. One of dates or decimal amounts, or with fewer distinct values than one in 20 rows, cannot.
+**Fix.** If a column can name customers, only such columns count. One of dates or decimal amounts, or with at most five distinct values and fewer than one in 20 rows, cannot.
+The first version lacked the bound of five, and the independent tester of that fix, a model, showed that it omitted a flagged payee who had moved between two of 20 corporate customers
+(`a_flagged_row_that_moves_to_another_of_a_few_customers_is_new`).
 
 **Not fixed.** A rare change in a column of distinct texts, such as a note, looks like a new customer. Pairing rows that agree in any unique column would hide a new customer of an account with its own reference, which is worse.
 

@@ -495,6 +495,13 @@ async fn a_rare_change_of_a_date_an_amount_or_a_state_makes_no_row_new() {
 }
 
 #[tokio::test]
+async fn a_flagged_row_that_moves_to_another_of_a_few_customers_is_new() {
+    let format_cell = |index| format!("corp-{}", index % 8);
+    let changes = list_changes_among_many_rows(format_cell, "M-1,MULE,corp-1", "M-1,MULE,corp-2");
+    assert_eq!(changes.await, ["M-1"]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "the row is listed as new")]
 async fn known_issue_a_rare_change_of_a_column_with_distinct_texts_makes_a_row_new() {
     let format_cell = |index| format!("note-{index}");

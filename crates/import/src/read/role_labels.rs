@@ -23,7 +23,7 @@ static PAYER_TERM: LazyLock<Regex> =
 /// A word that does not change the role that a label gives.
 static QUALIFIER: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)^(is|was|a|the|of|s|flag|ind|indicator|marker|yn|y|n|account|acct|party|side|owned|holder|customer|fraud|scam|money|confirmed|ultimate|first|second|third|belongs|to|own|row|record|identifier|iban|card|phone|email|address|device|ip)$",
+        r"(?i)^(is|was|a|the|of|s|flag|ind|indicator|marker|yn|y|n|account|acct|party|side|owned|holder|customer|contact|fraud|scam|money|confirmed|ultimate|first|second|third|belongs|to|own|row|record|identifier|iban|card|phone|email|address|device|ip)$",
     )
 });
 static WORD: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\p{Lu}?\p{Ll}+|\pL+"));

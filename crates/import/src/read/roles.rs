@@ -28,13 +28,13 @@ static ROLE_NAME: LazyLock<Regex> = LazyLock::new(|| {
 /// A column about the case, such as its origin, in which `victim` says nothing about the row's identifiers.
 static CASE_ATTRIBUTE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)source|origin|channel|report(er|ing|ed.?(by|via|to))|inform|notif|detect|referr|contact|refund|reimburs|liab|bearer|loss|evidence|quelle|melde|(\b|_)(by|via|from)$",
+        r"(?i)(\b|_|data|case|alert)source|(?-i:Source)|origin(\b|_)|channel|report(er|ing|ed.?(by|via|to))|inform|notif|detect|referr|contact(ed|$|.?(method|point|reason))|refund|reimburs|liab|bearer|loss|evidence|quelle|melde|(\b|_)(by|via|from)$",
     )
 });
 /// A JSON object whose keys describe the whole row.
 static METADATA_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)^(meta(data)?|attributes|properties|tags|labels|flags|account|subject|party|customer|holder|entity|person)$",
+        r"(?i)^(meta(data)?|attributes|properties|tags|labels|flags|account|subject|party|customer|contact|holder|entity|person)$",
     )
 });
 

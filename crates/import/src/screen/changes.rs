@@ -32,6 +32,8 @@ const SAMPLE_KEYS: usize = 1_000;
 const ROWS_PER_CHANGE: usize = 50;
 /// A column can name customers if it has at least one distinct value for this many rows.
 const MAX_ROWS_PER_CUSTOMER: usize = 20;
+/// So can one with more distinct values than this, which a state or a tier does not have.
+const MAX_STATE_COUNT: usize = 5;
 
 /// Matches an empty cell, a date, a timestamp and a decimal amount.
 static DATE_OR_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
@@ -198,7 +200,8 @@ impl KeySample {
         let can_name_customer = |position: &usize| {
             let values = HashSet::from_iter(rows.iter().map(|hashes| hashes[*position]));
             self.text_columns.contains(position)
-                && values.len() * MAX_ROWS_PER_CUSTOMER >= rows.len()
+                && (values.len() > MAX_STATE_COUNT
+                    || values.len() * MAX_ROWS_PER_CUSTOMER >= rows.len())
         };
         let identifying = Vec::from_iter(columns.iter().copied().filter(can_name_customer));
         if identifying.is_empty() {

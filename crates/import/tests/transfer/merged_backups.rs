@@ -114,6 +114,19 @@ async fn the_later_history_keeps_an_id_that_both_have_used() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the reused ID is no conflict")]
+async fn known_issue_a_later_history_reuses_the_id_of_a_report_whose_first_revision_no_file_has() {
+    let files = [
+        ("0", vec![create_report_line("a", "abandoned", 2)]),
+        ("1", vec![create_report_line("a", "kept", 1)]),
+    ];
+    let (directory, (client, _member)) = (write_directory(4, &files), start_member().await);
+    let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
+    let conflicts = summary.unwrap().first_conflicts;
+    assert!(conflicts == ["a"], "the reused ID is no conflict");
+}
+
+#[tokio::test]
 async fn an_earlier_version_of_a_segment_restores_nothing() {
     let files = ["a", "b", "c"].map(|id| ("0", vec![create_report_line(id, "d-1", 1)]));
     let (directory, (client, member)) = (write_directory(4, &files), start_member().await);
