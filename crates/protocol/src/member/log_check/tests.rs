@@ -524,6 +524,18 @@ fn known_issue_a_node_that_was_down_reopens_an_id_of_a_sibling_that_is_down_now(
 
 #[test]
 #[should_panic(expected = "the ID can get a second answer")]
+fn known_issue_a_node_reopens_an_id_of_a_connected_sibling_that_has_not_seen_the_restart() {
+    let mut scenario = start_connected_sibling();
+    // The sibling answers an ID at NOW_S + 100, and then reaches no aggregator. Their disks return to just before.
+    restart_without_markers(&mut scenario, NOW_S + 110);
+    assert!(
+        scenario.check_id(NOW_S + 100).is_err(),
+        "the ID can get a second answer"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the ID can get a second answer")]
 fn known_issue_a_crash_and_old_disks_let_a_lookup_open_an_unchosen_value() {
     let mut scenario = Scenario::start();
     // The gateway answers an ID at NOW_S, and the disks return to the saved positions. One has another value for it.

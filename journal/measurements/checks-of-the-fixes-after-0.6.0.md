@@ -1,0 +1,54 @@
+# Independent checks of 0.6.0 and of the first fixes after it
+
+All testers were models that had written none of the code. They used separate processes on one busy machine, and debug builds for the fixes, so no run says anything about the 200 ms.
+Each find has an entry in [bugs/](../bugs/), or a row in the [known issues](../../docs/known-issues.md).
+
+| subject | code | finds | what held |
+|---|---|---|---|
+| core | 0.6.0 | 5 | recorded runs with added committees, replaced aggregators, and power losses and full disks on ext4 |
+| clients and connectors | 0.6.0 | 9 | a scoring service with 500,000 reports; interrupted imports and screenings; 172 file variants |
+| operator's tools | 0.6.0 | 5 | 265 kills, power losses and disk errors in compactions, snapshots, restores and migrations |
+| backups and suspensions | 54494d48 | 10 | five model runs with 32 losses and restores, also from 0.6.0 |
+| lost logs, time and tokens | 54494d48 | 9 | 48 random restarts of a committee; upgrades from 0.6.0 |
+| files and scoring | 1b30dc4e | 8 | failing instances with kills of the leader; 46 file variants |
+| markers and histories | 1b30dc4e | 4 | 140,000 requests with 370 faults: no second answer and no lost report |
+| the fixes of those finds | e9addd11 | 4 | hot identifiers from 0.6.0 through an upgrade; a change of the maximum age |
+| last history check | c76f2709 | 2 | 50,200 requests with 110 faults and no violation; the checker noticed 33 of 33 corruptions |
+
+A further history of the last check, with changes of the maximum age, had 339 violations. All lay in the deferred sweep or mixed two maxima, which its checker does not model, and the tester found them documented.
+
+**What it showed.** Every group of fixes had gaps or regressions that its author's tests had passed, and so had the fixes of those. Stricter input rules did the most harm: two were undone, because they made saved reports unmatchable.
+In the check for lost logs, each closed second answer widened the cases in which unanswered IDs get 410.
+
+## Leads that nobody has run
+
+Restores:
+
+- A followed restore may let an earlier history's `uphold` end a later `suspend`, or its `retract` erase a report that was amended since. A replaced base prefers an abandoned higher revision.
+- A backup of 0.6.0 keeps a suspension's expiry under `--without-disputes`, and for a moment at a store whose dispute is upheld. A purge could then erase the report.
+- A running follower of 0.6.0 retries for ever after the upgrade, and does not exit (seen once). A restore that outlasts its approval fails.
+
+Store:
+
+- After one failed deletion, a superseded state directory outlived later compactions (seen once).
+- An intact node that lags, and loses both siblings' disks during its snapshot transfer.
+- A snapshot's receiver with a full disk retries without a backoff. `compaction_during_import_stalls_store` failed once in six runs after its fix, on an overloaded machine.
+- Concurrent `retract` decisions once wrote two audit entries. A read just after a start on lost disks once had none.
+
+Queries and time:
+
+- A process never lowers its lead, so one ID far ahead prolongs the refusals after a later power cut. A 410 for a suspect ID blames the retention period.
+- Provisional times never expire at an aggregator. A purge could be refused until the time has been confirmed once.
+- A node on old disks that reaches only its siblings may forward the queries of a revoked token.
+- Holders may recognize a returning disputer by when its votes are requested.
+
+Set-up: an interrupted `org rotate-ca` or `org retire-ca` cannot be repeated.
+
+## Earlier reproductions that the fixes have outdated
+
+| script | why |
+|---|---|
+| `purge_during_restore_erases_suspended`, `suspension_missing_from_cover` | They wait for the state `expired`, or read the suspension's `expires_at`. |
+| `decision_entry_has_two_copies` | A decision passes the write gate twice, so its kill after 0.25 s precedes the response. After 1.1 s it fails on 0.6.0 and holds now. |
+| `follow_copies_unchanged_import` | Its limit does not allow for the audit entries that backups now have. |
+| `concurrent_imports_share_files` | It opens `stdin.rejected.csv`, which now has a hash in its name. |
