@@ -6,7 +6,8 @@
 //!
 //! | test | target | limit |
 //! |---|---|---|
-//! | high load | verdict fraction 0.999, recall 0.995 | 0.995, 0.993, which is missed too |
+//! | high load | verdict fraction 0.999, recall 0.995 | 0.98, 0.993; the former 0.995 is an expected failure too |
+//! | after a burst | no `Overloaded` refusal | none |
 //! | isolation of a coordinator | under 100 lost queries | 250 |
 //! | noisy machines | verdict fraction 0.9999 in every run | 0.9999 in the mean |
 //! | packet loss | verdict fraction 0.9999 | 0.9995 |
@@ -25,6 +26,7 @@ const OVERLOAD_SEED_COUNT: u64 = 4;
 
 /// The runs at 45,000 queries/s, which one committee must serve.
 static NEAR_CAPACITY: LazyLock<Summary> = LazyLock::new(|| measure_near_capacity(6));
+static NEAR_CAPACITY_MANY_SEEDS: LazyLock<Summary> = LazyLock::new(|| measure_near_capacity(48));
 
 /// The committee's best verdict rate. It is reached a little above the rate at which the committee saturates.
 static BEST_VERDICT_RATE: LazyLock<f64> =
@@ -162,15 +164,15 @@ fn gateways_spread_a_high_load_and_do_not_move_together() {
 #[should_panic(expected = "expected a verdict fraction of 0.995 and a recall of 0.993")]
 fn known_issue_a_high_load_misses_its_regression_limit() {
     check_service(&NEAR_CAPACITY, 0.995, 0.993);
-    check_service(&measure_near_capacity(48), 0.995, 0.993);
+    check_service(&NEAR_CAPACITY_MANY_SEEDS, 0.995, 0.993);
 }
 
-/// While the limit above is missed, this still detects a collapse.
+/// While the limit above is missed, this still enforces its recall, and detects a collapse.
 #[test]
 fn a_high_load_does_not_collapse() {
-    let summary = &*NEAR_CAPACITY;
+    let summary = &*NEAR_CAPACITY_MANY_SEEDS;
     check_summary(summary, summary.late_fraction < 0.001, "under 0.001 late");
-    check_service(summary, 0.95, 0.98);
+    check_service(summary, 0.98, 0.993);
 }
 
 #[test]
