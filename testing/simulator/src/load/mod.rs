@@ -5,6 +5,8 @@ mod named;
 mod run;
 mod summary;
 
+use std::collections::BTreeMap;
+
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
@@ -122,6 +124,15 @@ pub struct Pauses {
     pub durations: [Micros; 2],
 }
 
+/// Frequent pauses of 2 to 20 ms, like those of `scripts/steal_cpu.py`.
+#[derive(Clone, Debug, Default)]
+pub struct PausedFractions {
+    /// The fraction of the time for which a node is paused, below 1, unless it is in `by_node`.
+    pub common: f64,
+    /// The same for single nodes.
+    pub by_node: BTreeMap<NodeId, f64>,
+}
+
 /// An interval of traffic.
 #[derive(Clone, Copy, Debug)]
 pub struct Phase {
@@ -168,6 +179,8 @@ pub struct Load {
     pub hardware: Hardware,
     /// The random pauses.
     pub pauses: Option<Pauses>,
+    /// The frequent pauses.
+    pub paused_fractions: PausedFractions,
     /// Every node's tuning.
     pub tuning: Tuning,
     /// The failure.
@@ -215,6 +228,7 @@ impl Default for Load {
             },
             hardware: Hardware::ONE_MACHINE,
             pauses: None,
+            paused_fractions: PausedFractions::default(),
             tuning: Tuning::default(),
             failure: Failure::None,
             fails_busiest: false,

@@ -1,9 +1,10 @@
 //! The loads by which a change to the query path's timing is judged.
 
+use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::time::{MILLISECOND, SECOND};
 
 use super::geography::{EUROPE, UNITED_STATES};
-use super::{Failure, Load, Pauses, Phase};
+use super::{Failure, Load, PausedFractions, Pauses, Phase};
 use crate::{Cores, Hardware, RoundTrips};
 
 /// The consortium's peak with a burst on one identifier, in queries per second.
@@ -126,7 +127,35 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         load.delays.scoring.node_stall_fraction = 0.0;
         load
     };
+    let with_paused_nodes = |rate, common, nodes: &[NodeId], fraction| Load {
+        paused_fractions: PausedFractions {
+            common,
+            by_node: nodes.iter().map(|&node| (node, fraction)).collect(),
+        },
+        ..quiet.clone().with_rate(rate)
+    };
+    let aggregators = [0, 1, 2, 3, 4].map(|aggregator| NodeId::Aggregator {
+        aggregator,
+        committee: 0,
+    });
+    let uplink_nodes = [0, 3].map(|member| NodeId::Member {
+        member: MemberId(member),
+        node: 0,
+    });
     vec![
+        (
+            "slow-aggregators",
+            with_paused_nodes(12_000.0, 0.0, &aggregators, 0.25),
+        ),
+        (
+            "slow-coordinator",
+            with_paused_nodes(PEAK_RATE, 0.0, &aggregators[..1], 0.55),
+        ),
+        ("slow-nodes", with_paused_nodes(12_000.0, 0.15, &[], 0.0)),
+        (
+            "slow-uplinks",
+            with_paused_nodes(PEAK_RATE, 0.0, &uplink_nodes, 0.55),
+        ),
         ("200-members", with_members(&quiet, 200, 12_000.0)),
         ("400-members", with_members(&quiet, 400, 2_000.0)),
         ("noisy-400-members", with_members(&noisy, 400, 2_000.0)),

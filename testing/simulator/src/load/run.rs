@@ -1,6 +1,6 @@
 //! The clients and the failures of one run of a load.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use itertools::Itertools as _;
@@ -21,6 +21,8 @@ use crate::{Cluster, Fixture, Mode, Request, Scenario, SimulationRng, Statistics
 const START_TIME: Micros = 4 * SECOND;
 /// The longest that a client takes to notice a response.
 const CLIENT_INTERVAL: Micros = MILLISECOND;
+/// The lengths of the pauses of [`Load::paused_fractions`].
+const FREQUENT_PAUSE_DURATIONS: [Micros; 2] = [2 * MILLISECOND, 20 * MILLISECOND];
 
 /// A client's query.
 struct Call {
@@ -42,6 +44,8 @@ struct Run<'a> {
     gateways: Vec<(NodeId, f64)>,
     calls: BTreeMap<QueryKey, Call>,
     call_count: u16,
+    /// When each node with a paused fraction is next paused.
+    next_pauses: BTreeSet<(Micros, NodeId)>,
 }
 
 /// Runs `load` on the topology and traffic that `seed` determines.
@@ -122,7 +126,11 @@ impl<'a> Run<'a> {
             gateways,
             calls: BTreeMap::new(),
             call_count: 0,
+            next_pauses: BTreeSet::new(),
         };
+        for node in run.cluster.list_nodes() {
+            run.schedule_pause(node, run.cluster.get_time());
+        }
         run.kill_aggregators(load.absent_aggregator_count);
         run
     }
@@ -244,6 +252,30 @@ impl<'a> Run<'a> {
         self.rng.sample(distribution) * SECOND as f64 / rate
     }
 
+    /// Draws the next frequent pause of `node`, which runs from `resumed_at`.
+    fn schedule_pause(&mut self, node: NodeId, resumed_at: Micros) {
+        let fractions = &self.load.paused_fractions;
+        let fraction = *fractions.by_node.get(&node).unwrap_or(&fractions.common);
+        if fraction > 0.0 {
+            let mean_duration = FREQUENT_PAUSE_DURATIONS.iter().sum::<Micros>() as f64 / 2.0;
+            let rate = fraction / (1.0 - fraction) * SECOND as f64 / mean_duration;
+            let pause_at = resumed_at + self.draw_gap(1.0, rate) as Micros;
+            self.next_pauses.insert((pause_at, node));
+        }
+    }
+
+    fn start_due_pauses(&mut self, now: Micros) {
+        while let Some(&(pause_at, node)) = self.next_pauses.first()
+            && pause_at <= now
+        {
+            self.next_pauses.pop_first();
+            let [shortest, longest] = FREQUENT_PAUSE_DURATIONS;
+            let duration = self.rng.random_range(shortest..=longest);
+            self.cluster.pause_node(node, duration);
+            self.schedule_pause(node, pause_at + duration);
+        }
+    }
+
     fn offer_queries(&mut self, phase: Phase) {
         let (start, scale) = (self.cluster.get_time(), self.load.hardware.scale);
         let mut pausable = Vec::new();
@@ -262,6 +294,7 @@ impl<'a> Run<'a> {
             self.cluster.run_for(next - now);
             self.collect_answers();
             now = next;
+            self.start_due_pauses(now);
             if now >= query_at as Micros {
                 self.start_call();
                 query_at += self.draw_gap(scale, phase.rate);
