@@ -170,6 +170,30 @@ fn siblings_replace_an_uplink_node_with_slow_links() {
     check_slow_links(Queriers::All, SlowLinks::UplinkNode);
 }
 
+/// The links leave about 50 ms of the deadline, and a query through node 0 would take 30 ms longer.
+#[test]
+fn siblings_replace_a_slightly_slow_uplink_node_where_the_links_leave_little_spare_time() {
+    let mut load = create_load([36, 40]);
+    load.failure = Failure::DelayRoundTrips(SlowLinks::UplinkNode, 15 * MILLISECOND);
+    let mut latencies = [Vec::new(), Vec::new()];
+    for result in run_seeds(&load, 0..SEED_COUNT).unwrap() {
+        for query in &result.queries {
+            if query.started_at >= result.failed_at + 2 * DETECTION_TIME {
+                let latency = query.get_verdict().map_or(Micros::MAX, |verdict| verdict.0);
+                latencies[usize::from(get_member(query) != MemberId(0))].push(latency);
+            }
+        }
+    }
+    let [own, others] = latencies.map(|mut latencies| {
+        latencies.sort_unstable();
+        latencies[latencies.len() / 2]
+    });
+    assert!(
+        own < others + 8 * MILLISECOND,
+        "the median latency is {own} at member 0, and {others} at the other members"
+    );
+}
+
 #[test]
 fn siblings_with_slow_links_to_their_uplink_node_run_their_own_queries() {
     check_slow_links(Queriers::All, SlowLinks::Siblings);

@@ -6,6 +6,7 @@ mod gateway;
 mod links;
 mod log_check;
 mod node;
+mod node_speed;
 mod opening;
 mod outcomes;
 mod responder;
@@ -13,6 +14,7 @@ mod routes;
 mod siblings;
 mod submission;
 mod ticks;
+mod timer_wait;
 mod tokenizer;
 mod trace;
 

@@ -10,6 +10,7 @@ use crate::log_history::{MAX_RESTARTS, RestartId};
 use crate::member::{Outcome, Query, Ticket};
 use crate::query::MAX_IDENTIFIERS;
 use crate::suspect_ids::SuspectIds;
+use crate::time::Micros;
 
 /// The most retired runs of one committee that a member node remembers.
 pub const MAX_RETIRED_RUNS: usize = 64;
@@ -22,16 +23,31 @@ pub enum SiblingMessage {
         /// Whether the sender reaches the aggregators that the queries of some committee need.
         has_quorums: bool,
     },
-    /// A query that the sender cannot submit. The receiver does not pass it on.
-    Query(Ticket, Box<Query>),
+    /// A query for the receiver to serve, and the time on the receiver's monotonic clock by which its outcome must
+    /// leave. The receiver does not pass it on.
+    Query(Ticket, Box<Query>, Micros),
     /// How the query with this ticket of the receiver ended.
     Outcome(Ticket, Outcome),
-    /// The sender's recent round trip to its t-th nearest aggregator, in microseconds.
-    QuorumRoundTrip(u32),
+    /// How fast the sender is. It precedes each periodic ping.
+    Status(SiblingStatus),
     /// What the sender knows of each committee's decision log. It precedes any query that depends on it.
     Logs(Vec<SiblingLog>),
     /// How many milliseconds the sender's query IDs may be ahead of the committee's clock. Sent only above 500.
     Lead(u64),
+}
+
+/// What decides whether a member node serves its siblings' queries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiblingStatus {
+    /// The sender's monotonic clock.
+    pub sent_at: Micros,
+    /// The least recent difference between the sender's clock at the arrival of a status and its `sent_at`.
+    /// The differences of both directions add up to the link's round trip.
+    pub clock_difference: Option<i64>,
+    /// The sender's recent round trip to its t-th nearest aggregator, in microseconds.
+    pub quorum_round_trip: Option<u32>,
+    /// The mean time by which the sender's timers have recently been late, in microseconds.
+    pub timer_wait: u32,
 }
 
 /// What a member node knows of one committee's decision log.
@@ -65,7 +81,7 @@ impl SiblingMessage {
                 "logs need ascending committees, each with at most 64 runs and restarts",
             );
         }
-        let Self::Query(_, query) = self else {
+        let Self::Query(_, query, _) = self else {
             return Ok(());
         };
         let mut lengths = query

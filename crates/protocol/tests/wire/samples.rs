@@ -301,8 +301,13 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
     ];
     let mut messages = vec![
         SiblingMessage::Ping { has_quorums: true },
-        SiblingMessage::Query(7, query.into()),
-        SiblingMessage::QuorumRoundTrip(25_000),
+        SiblingMessage::Query(7, query.into(), 190_000),
+        SiblingMessage::Status(SiblingStatus {
+            sent_at: 1_000,
+            clock_difference: Some(-300),
+            quorum_round_trip: Some(25_000),
+            timer_wait: 900,
+        }),
         SiblingMessage::Logs(vec![SiblingLog {
             committee: 1,
             retired_run_ids: vec![6],

@@ -103,6 +103,44 @@ fn a_draining_uplink_node_gets_no_more_queries() {
 }
 
 #[test]
+fn an_uplink_node_that_keeps_pausing_passes_its_role_and_its_queries_to_a_sibling() {
+    let mut cluster = start_system(1);
+    let mut senders = Vec::new();
+    // No pause is long enough to count as a silence.
+    for serial in 0..150 {
+        cluster.submit_request(create_request(&cluster, serial), serial as u8 % 2);
+        cluster.pause_node(UPLINK, 13 * MILLISECOND);
+        let end = cluster.get_time() + 19 * MILLISECOND;
+        let frame = cluster.run_until_frame(19 * MILLISECOND, is_forwarded_query);
+        senders.extend(frame.map(|(sender, _)| sender));
+        cluster.run_for(end.saturating_sub(cluster.get_time()));
+    }
+    assert_eq!(senders[0], FORWARDER);
+    assert_eq!(senders[senders.len() - 20..], [UPLINK; 20]);
+    // An idle node takes few samples.
+    cluster.run_for(40 * SECOND);
+    assert!(run_query_at_forwarder(&mut cluster, 1).0);
+}
+
+#[test]
+fn a_forwarded_query_keeps_its_deadline_while_the_uplink_node_is_paused() {
+    let measure_deadline = |pause| {
+        let mut cluster = start_system(1);
+        cluster.hold_frames(is_accept);
+        cluster.pause_node(UPLINK, pause);
+        let started_at = cluster.get_time();
+        cluster.submit_request(create_request(&cluster, 1), 1);
+        let refusal = cluster.run_until_frame(2 * QUERY_DEADLINE, |frame| {
+            matches!(frame.message, Message::Sibling(SiblingMessage::Outcome(..)))
+        });
+        assert!(refusal.is_some());
+        cluster.get_time() - started_at
+    };
+    let times = [0, 20 * MILLISECOND].map(measure_deadline);
+    assert!(times[1] < times[0] + 5 * MILLISECOND, "{times:?}");
+}
+
+#[test]
 fn a_query_without_tokens_is_refused_well_before_its_deadline() {
     let mut cluster = start_system(1);
     cluster.kill_node(FORWARDER);

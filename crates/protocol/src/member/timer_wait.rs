@@ -1,0 +1,97 @@
+//! Measures how long a node cannot run, as when a hypervisor gives its cores to other tenants.
+//!
+//! No input shows that time, because a request that arrives in a pause is only read after it. A timer that was
+//! set before the pause does (journal/design/uplink-selection.md).
+
+use crate::time::Micros;
+use crate::timing::{MAX_MARGIN, MAX_SLACK, PING_INTERVAL};
+
+/// The time between two samples of a node with queries or batches. An idle node takes one with each ping.
+const SAMPLE_INTERVAL: Micros = MAX_SLACK;
+/// The inverse of a new sample's weight.
+const SMOOTHING_FACTOR: Micros = 32;
+/// The most samples that one pause gives.
+const MAX_SAMPLES_PER_PAUSE: usize = 4;
+
+/// The mean time from an arbitrary moment until the node takes a step.
+pub(super) struct TimerWait {
+    mean: Micros,
+    due_at: Micros,
+    /// Until when samples have a timer of their own.
+    active_until: Micros,
+}
+
+impl TimerWait {
+    pub fn new() -> Self {
+        Self {
+            mean: 0,
+            due_at: Micros::MAX,
+            active_until: 0,
+        }
+    }
+
+    pub fn get_mean(&self) -> Micros {
+        self.mean
+    }
+
+    /// Takes a query or a batch.
+    pub fn observe_work(&mut self, now: Micros) {
+        self.active_until = now + PING_INTERVAL;
+        self.due_at = self.due_at.min(now + SAMPLE_INTERVAL);
+    }
+
+    /// Takes a step at `now`. A wait of up to `wake_interval` is intended, and counts as none.
+    pub fn observe_step(&mut self, wake_interval: Micros, next_ping_at: Micros, now: Micros) {
+        if let Some(lateness) = now.checked_sub(self.due_at) {
+            let due_times = (self.due_at..=now).step_by(SAMPLE_INTERVAL as usize);
+            for wait in due_times.take(MAX_SAMPLES_PER_PAUSE).map(|time| now - time) {
+                let sample = wait.min(MAX_MARGIN) * Micros::from(wait > wake_interval);
+                self.mean = ((SMOOTHING_FACTOR - 1) * self.mean + sample) / SMOOTHING_FACTOR;
+            }
+            self.due_at = now + SAMPLE_INTERVAL - lateness % SAMPLE_INTERVAL;
+        }
+        if now >= self.active_until {
+            self.due_at = next_ping_at;
+        }
+    }
+
+    pub fn get_timeout(&self) -> Micros {
+        self.due_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::{MILLISECOND, SECOND};
+
+    /// Returns the mean of a busy node that is paused for the first `pause` of every `period`.
+    fn measure_mean(pause: Micros, period: Micros) -> Micros {
+        let (mut wait, mut now) = (TimerWait::new(), 0);
+        while now < 5 * SECOND {
+            wait.observe_work(now);
+            now = wait.get_timeout();
+            now += pause.saturating_sub(now % period);
+            wait.observe_step(MILLISECOND, Micros::MAX, now);
+        }
+        wait.get_mean()
+    }
+
+    #[test]
+    fn the_mean_is_that_of_an_input_at_an_arbitrary_time() {
+        assert_eq!(measure_mean(MILLISECOND, 7 * MILLISECOND), 0);
+        // 12 ms of every 23, of which half remains.
+        let mean = measure_mean(12 * MILLISECOND, 23 * MILLISECOND);
+        assert!((2_900..3_800).contains(&mean), "mean = {mean}");
+    }
+
+    #[test]
+    fn an_idle_node_wakes_only_for_its_pings() {
+        let mut wait = TimerWait::new();
+        wait.observe_work(0);
+        wait.observe_step(0, SECOND, SAMPLE_INTERVAL);
+        assert_eq!(wait.get_timeout(), 2 * SAMPLE_INTERVAL);
+        wait.observe_step(0, SECOND, PING_INTERVAL);
+        assert_eq!(wait.get_timeout(), SECOND);
+    }
+}
