@@ -288,7 +288,8 @@ fn nodes_that_have_missed_more_restarts_than_a_history_holds_find_no_loss() {
             && matches!(&frame.message, Message::Member(MemberMessage::Ping(ping)) if ping.is_responder_ready)
     });
     assert!(ready_ping.is_some());
-    cluster.run_for(SECOND);
+    // The last suspect millisecond is included, and the node's reading may be a link's delay ahead.
+    cluster.run_for(SECOND + 5 * MILLISECOND);
     decide_request(&mut cluster, QUERIER);
     assert_answer_is_retained(&mut cluster, request);
     assert_eq!(cluster.check_history(), Ok(()));
