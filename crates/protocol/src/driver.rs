@@ -14,6 +14,10 @@ const INLINE_ELEMENT_LIMIT: usize = 64;
 const EVALUATION_WEIGHT: usize = 8;
 /// How many tokens of a cover decode in the time of one element.
 const COVER_TOKENS_PER_ELEMENT: usize = 4;
+/// The wake-ups that a thread may have in advance. The replies of a quorum arrive together, and only the last completes a hop.
+const SAVED_WAKE_COUNT: Micros = 2;
+/// In an overload each query has a timer that fires, so those need a limit too.
+const TIMER_WAKES_PER_INTERVAL: Micros = 4;
 
 /// What a step needs from its environment.
 pub trait Executor<T> {
@@ -59,23 +63,27 @@ pub fn run_step<N: Node>(node: &mut N, executor: &mut impl Executor<N::JobOutput
     }
 }
 
-/// Limits how often a busy thread wakes, as a network card limits its interrupts.
+/// Limits how often inputs wake a thread, as a network card limits its interrupts.
 ///
 /// A wake-up runs with cold caches and costs several times more than the frame that caused it
-/// (journal/measurements/wake-ups.md). A thread that is woken again soon after going idle therefore
-/// sleeps until one interval after its last wake-up instead, and then handles all that has arrived.
-/// A thread with little traffic is not delayed.
+/// (journal/measurements/wake-ups.md). A thread therefore earns one wake-up in each interval, and may save
+/// [`SAVED_WAKE_COUNT`]. Without one it sleeps, and then handles all that has arrived. A timer ends the sleep, since a
+/// query has already waited for it (journal/design/wake-pacing.md).
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WakePacer {
     woke_at: Micros,
-    /// The smoothed time for which the thread has waited for an input after its sleep.
-    mean_wait: Micros,
+    /// When the thread has earned its next wake-up.
+    paced_until: Micros,
+    /// When a timer may next wake it.
+    timers_paced_until: Micros,
 }
 
 impl WakePacer {
-    /// Takes a wake-up at `now`, which follows a wait of `wait` for an input.
-    pub fn observe_wake(&mut self, wait: Micros, interval: Micros, now: Micros) {
-        self.mean_wait = (7 * self.mean_wait + wait.min(4 * interval)) / 8;
+    /// Takes a wake-up at `now`, given the node's wake `interval`.
+    pub fn observe_wake(&mut self, interval: Micros, now: Micros) {
+        let earliest = now.saturating_sub(SAVED_WAKE_COUNT * interval);
+        self.paced_until = self.paced_until.clamp(earliest, now) + interval;
+        self.timers_paced_until = now + interval / TIMER_WAKES_PER_INTERVAL;
         self.woke_at = now;
     }
 
@@ -84,12 +92,35 @@ impl WakePacer {
         self.woke_at
     }
 
-    /// Returns until when the thread ignores inputs and timers, given the node's wake `interval`.
-    pub fn get_sleep_end(&self, interval: Micros) -> Micros {
-        if self.mean_wait < interval {
-            self.woke_at + interval
-        } else {
-            0
-        }
+    /// Returns until when the thread ignores inputs, if its next timer is due at `timeout`.
+    pub fn get_sleep_end(&self, timeout: Micros) -> Micros {
+        self.paced_until.min(timeout.max(self.timers_paced_until))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL: Micros = 1_000;
+
+    #[test]
+    fn a_burst_after_an_idle_time_is_not_delayed_but_steady_inputs_are() {
+        let (mut pacer, mut now) = (WakePacer::default(), 50_000);
+        let wake_times = [(); 6].map(|()| {
+            now = pacer.get_sleep_end(Micros::MAX).max(now + 10);
+            pacer.observe_wake(INTERVAL, now);
+            now
+        });
+        assert_eq!(wake_times, [50_010, 50_020, 50_030, 51_010, 52_010, 53_010]);
+    }
+
+    #[test]
+    fn a_timer_ends_a_sleep_and_delays_later_inputs_by_at_most_one_interval() {
+        let mut pacer = WakePacer::default();
+        (0..10).for_each(|now| pacer.observe_wake(INTERVAL, now));
+        assert_eq!(pacer.get_sleep_end(300), 300);
+        assert_eq!(pacer.get_sleep_end(20), 9 + INTERVAL / 4);
+        assert_eq!(pacer.get_sleep_end(Micros::MAX), 9 + INTERVAL);
     }
 }

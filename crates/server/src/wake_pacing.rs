@@ -12,8 +12,8 @@ use crate::clock::read_monotonic;
 
 thread_local! {
     static WAKE_INTERVAL: Cell<Micros> = const { Cell::new(0) };
-    /// When the thread last started to wait for events, after any sleep.
-    static WAIT_STARTED_AT: Cell<Micros> = const { Cell::new(0) };
+    /// When the next timer of the thread's node is due.
+    static TIMEOUT: Cell<Micros> = const { Cell::new(Micros::MAX) };
     /// Its wake times exclude the time by which a sleep overran.
     static PACER: Cell<WakePacer> = Cell::default();
     /// How long the thread's last run of work took.
@@ -27,33 +27,37 @@ pub fn set_wake_interval(interval: Micros) {
     WAKE_INTERVAL.set(interval);
 }
 
+/// Makes the calling thread's sleeps end by `timeout`.
+pub fn set_timeout(timeout: Micros) {
+    TIMEOUT.set(timeout);
+}
+
 /// Blocks the calling thread until `wake_at`. That time does not count as work.
 pub fn sleep_until(wake_at: Micros) {
     if let Some(duration) = wake_at.checked_sub(read_monotonic()) {
         std::thread::sleep(Duration::from_micros(duration));
         let mut pacer = PACER.get();
-        pacer.observe_wake(0, WAKE_INTERVAL.get(), wake_at);
+        pacer.observe_wake(WAKE_INTERVAL.get(), wake_at);
         PACER.set(pacer);
     }
 }
 
-/// Makes the threads of `builder` wake at most once per interval while they are busy.
+/// Makes the threads of `builder` wake for inputs about once per interval while they are busy.
 pub fn pace_wakes(builder: &mut Builder) {
     builder.on_thread_park(|| {
         let (pacer, now) = (PACER.get(), read_monotonic());
         BUSY_TIME.set(now.saturating_sub(pacer.get_wake_time()));
-        let sleep_end = pacer.get_sleep_end(WAKE_INTERVAL.get());
+        let sleep_end = pacer.get_sleep_end(TIMEOUT.get());
         let wake_at = sleep_end.max(now);
         if sleep_end > now {
             std::thread::sleep(Duration::from_micros(sleep_end - now));
         }
-        WAIT_STARTED_AT.set(read_monotonic());
-        OVERSLEEP.set(WAIT_STARTED_AT.get().saturating_sub(wake_at));
+        OVERSLEEP.set(read_monotonic().saturating_sub(wake_at));
     });
     builder.on_thread_unpark(|| {
         let (mut pacer, now) = (PACER.get(), read_monotonic());
         let woke_at = now.saturating_sub(OVERSLEEP.get());
-        pacer.observe_wake(now - WAIT_STARTED_AT.get(), WAKE_INTERVAL.get(), woke_at);
+        pacer.observe_wake(WAKE_INTERVAL.get(), woke_at);
         PACER.set(pacer);
     });
 }

@@ -151,8 +151,7 @@ pub(crate) struct Thread {
 impl Thread {
     pub fn start_step(&mut self, now: Micros) {
         self.is_awake = true;
-        self.pacer
-            .observe_wake(now.saturating_sub(self.ready_at), self.wake_interval, now);
+        self.pacer.observe_wake(self.wake_interval, now);
     }
 
     /// Takes the time at which the step is given a core.
@@ -160,9 +159,10 @@ impl Thread {
         self.waits.core = now.saturating_sub(self.pacer.get_wake_time());
     }
 
-    pub fn finish_step(&mut self, finished_at: Micros, wake_interval: Micros) {
+    /// Takes the end of a step, after which the node's next timer is due at the virtual time `timeout`.
+    pub fn finish_step(&mut self, finished_at: Micros, wake_interval: Micros, timeout: Micros) {
         (self.is_awake, self.wake_interval) = (false, wake_interval);
         self.waits.input = finished_at - self.pacer.get_wake_time();
-        self.ready_at = finished_at.max(self.pacer.get_sleep_end(wake_interval));
+        self.ready_at = finished_at.max(self.pacer.get_sleep_end(timeout));
     }
 }

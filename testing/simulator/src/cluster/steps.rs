@@ -151,6 +151,9 @@ impl Cluster {
         self.record_result(result);
         let packets = self.create_packets(node, output.frames);
         let (now, mut duration) = (self.network.now, 0);
+        let timer_delay = (output.timeout)
+            .saturating_sub(self.read_clocks(node).monotonic)
+            .max(1);
         if !self.processors.is_empty() {
             let machine = self.get_machine(node);
             let send_times = packets
@@ -161,15 +164,9 @@ impl Cluster {
                 + send_times.sum::<Micros>();
             machine
                 .thread
-                .finish_step(now + duration, output.wake_interval);
+                .finish_step(now + duration, output.wake_interval, now + timer_delay);
         }
-        self.request_step(
-            node,
-            output
-                .timeout
-                .saturating_sub(self.read_clocks(node).monotonic)
-                .max(1),
-        );
+        self.request_step(node, timer_delay);
         self.observe_disk(node);
         self.send_packets(packets, duration);
         for (job_id, cpu_time) in output.jobs {
