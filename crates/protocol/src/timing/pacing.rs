@@ -22,9 +22,10 @@ const SLOT_RESERVED_TIME: Micros = 5 * MIN_MARGIN;
 
 /// The mean waits for a core from which cores are scarce, and from which steps are longest.
 const SCARCE_CORE_WAITS: [Micros; 2] = [100, 300];
-/// The same for the percentage of the cores that other processes use. With many cores, waits only grow
-/// at about 80%, when queries already miss their deadline (journal/measurements/scarce-cores.md).
-const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [30, 70];
+/// The same for the percentage of the cores that other processes use. With many cores, waits only grow at about 85%,
+/// when queries already miss their deadline. Longer intervals lower the use, so it settles in this range
+/// (journal/design/wake-pacing.md).
+const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [50, 80];
 /// The spare time that no interval may use.
 const RESERVED_TIME: Micros = 2 * MIN_MARGIN;
 
@@ -173,15 +174,13 @@ impl Pacing {
     /// Returns the time between two steps of a busy member node.
     pub fn get_member_interval(&self) -> Micros {
         // Slots already take spare time, and their inputs come in a few bursts, so longer steps save little.
-        let quarters = if self.slot_length > 0 { 3 } else { 16 };
-        let growth = (2 * self.get_wait_growth()).max(quarters * self.get_contention_growth() / 4);
-        (self.get_base_interval() + growth) / 8
+        let factor = if self.slot_length > 0 { 1 } else { 3 };
+        (self.get_base_interval() + factor * self.get_growth()) / 8
     }
 
     /// Returns the time between two steps of a busy aggregator node.
     pub fn get_aggregator_interval(&self) -> Micros {
-        let growth = (2 * self.get_wait_growth()).max(self.get_contention_growth());
-        (self.get_base_interval() + growth) / 16
+        (self.get_base_interval() + self.get_growth()) / 16
     }
 
     /// Returns how much longer than the learned margin a coordinator waits before it hedges a member. On contended
@@ -273,12 +272,12 @@ mod tests {
             pacing.get_member_interval()
         };
         assert_eq!([get_interval(0, 0), get_interval(5_000, 0)], [1_000; 2]);
-        assert!((2_900..=3_000).contains(&get_interval(5_000, 5_000)));
+        assert!((3_900..=4_000).contains(&get_interval(5_000, 5_000)));
     }
 
     #[test]
     fn steps_grow_with_the_load_of_other_processes_before_a_thread_waits() {
-        let intervals = [30, 46, 70, 100].map(|contention_percent| {
+        let intervals = [50, 62, 80, 100].map(|contention_percent| {
             let mut pacing = Pacing::new(&Tuning::default());
             pacing.observe_waits(ThreadWaits {
                 contention_percent,
@@ -290,16 +289,16 @@ mod tests {
                 pacing.get_frame_interval(),
             ]
         });
-        let longest = [5_000, 1_000, 2_000];
+        let longest = [4_000, 1_000, 2_000];
         assert_eq!(
             intervals,
-            [[1_000, 500, 4_000], [2_600, 700, 3_200], longest, longest]
+            [[1_000, 500, 4_000], [2_200, 700, 3_200], longest, longest]
         );
     }
 
     #[test]
     fn steps_in_a_rotation_grow_less_with_other_processes() {
-        let intervals = [30, 62, 78].map(|contention_percent| {
+        let intervals = [50, 65, 80].map(|contention_percent| {
             let mut pacing = Pacing::new(&Tuning::default());
             pacing.slot_length = 8 * MILLISECOND;
             pacing.observe_waits(ThreadWaits {
@@ -308,7 +307,7 @@ mod tests {
             });
             pacing.get_member_interval()
         });
-        assert_eq!(intervals, [1_000, 1_600, 1_750]);
+        assert_eq!(intervals, [1_000, 1_500, 2_000]);
     }
 
     #[test]
@@ -332,7 +331,7 @@ mod tests {
     #[test]
     fn ticks_on_contended_cores_do_not_shrink_with_the_admitted_rate() {
         for (contention_percent, expected) in
-            [(30, [0, 4_000]), (50, [6_000; 2]), (80, [12_000; 2])]
+            [(50, [0, 4_000]), (65, [6_000; 2]), (80, [12_000; 2])]
         {
             let pacing = create_contended_pacing(contention_percent, 0);
             let intervals = [17_000, 60_000].map(|rate| pacing.get_tick_interval(rate));
@@ -342,7 +341,7 @@ mod tests {
 
     #[test]
     fn aggregators_delay_hedges_and_merge_jobs_only_on_contended_cores() {
-        let settings = [30, 70].map(|contention_percent| {
+        let settings = [50, 80].map(|contention_percent| {
             let pacing = create_contended_pacing(contention_percent, 0);
             (
                 [40, 400].map(|member_count| pacing.get_hedge_delay(member_count)),
@@ -355,8 +354,8 @@ mod tests {
     #[test]
     fn a_gateway_reserves_time_for_long_steps_but_not_for_work_within_its_interval() {
         let get_reserved_time =
-            |input| GATEWAY_TIMEOUT - create_contended_pacing(70, input).get_gateway_timeout(2);
-        assert_eq!([0, 1_000].map(get_reserved_time), [10_000; 2]);
+            |input| GATEWAY_TIMEOUT - create_contended_pacing(80, input).get_gateway_timeout(2);
+        assert_eq!([0, 1_000].map(get_reserved_time), [8_000; 2]);
         assert_eq!(get_reserved_time(4_000), MAX_SLACK);
     }
 
