@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::HolderKind;
 use crate::codes::Factors;
-use crate::words::{decode_words, encode_outputs};
+use crate::words::{append_words, decode_words};
 
 const ELEMENT_BYTES: usize = 4;
 /// Two multipliers and two offsets.
@@ -111,19 +111,19 @@ pub(crate) fn encode_answer(
         .fill(keys.as_flattened_mut());
     let [first_key, second_key, pad_key] = keys;
     let pads = derive_pads(pad_key, outputs.len());
-    let first = encode_outputs(kind, first_key, outputs, |index| Factors {
+    let get_first_factors = |index: usize| Factors {
         value: sum_keys[index].get_factor(),
         flag: pads[index].multiplier * flag_factors[index],
-    });
-    let second = encode_outputs(kind, second_key, outputs, |index| Factors {
+    };
+    let get_second_factors = |index: usize| Factors {
         value: FieldElement::ZERO,
         flag: flag_factors[index],
-    });
-
+    };
     let mut bytes = Vec::with_capacity(outputs.len() * kind.get_answer_bytes());
-    bytes.extend_from_slice(&first.words);
-    bytes.extend_from_slice(&second.words);
-    let mut negated_blinds = Vec::with_capacity(first.negated_blinds.len());
+    let first_blinds = append_words(kind, first_key, outputs, &get_first_factors, &mut bytes);
+    let second_blinds = append_words(kind, second_key, outputs, &get_second_factors, &mut bytes);
+
+    let mut negated_blinds = Vec::with_capacity(first_blinds.len());
     for (index, (pads, &factor)) in pads.iter().zip(flag_factors).enumerate() {
         match kind {
             HolderKind::Table => {
@@ -137,9 +137,9 @@ pub(crate) fn encode_answer(
                 bytes.extend_from_slice(elements.map(FieldElement::to_bytes).as_flattened());
             }
             HolderKind::Key => {
-                bytes.extend((pads.product + second.negated_blinds[index]).to_bytes());
+                bytes.extend((pads.product + second_blinds[index]).to_bytes());
                 negated_blinds.push(Contribution {
-                    tally: first.negated_blinds[index] - pads.offsets.tally,
+                    tally: first_blinds[index] - pads.offsets.tally,
                     flag: -pads.offsets.flag,
                 });
             }

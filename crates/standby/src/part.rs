@@ -3,14 +3,17 @@
 use std::fmt;
 use std::sync::Arc;
 
-use aes::Aes128Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
+use aes::{Aes128Enc, Block};
 use bytes::Bytes;
-use nilhaven_crypto::TokenHash;
+use nilhaven_crypto::{Token, TokenHash};
 use serde::{Deserialize, Serialize};
 
-use crate::InvalidPart;
 use crate::fuse::{FuseTable, xor_cells};
+use crate::{InvalidPart, select_shard};
+
+/// The tokens that are looked up together: as many as the widest AES backend encrypts at once.
+const LOOKUP_GROUP_SIZE: usize = 64;
 
 /// Which half of an owner's data a holder has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,11 +49,20 @@ impl TableKey {
 
     /// Returns the value that the codes of `token` are XORed with.
     pub fn compute_pad(&self, token: TokenHash) -> u64 {
-        let mut block = aes::Block::default();
-        block[..token.0.len()].copy_from_slice(&token.0);
+        let mut block = create_pad_input(token);
         self.cipher.encrypt_block(&mut block);
-        u128::from_le_bytes(block.into()) as u64
+        read_pad(block)
     }
+}
+
+fn create_pad_input(token: TokenHash) -> Block {
+    let mut block = Block::default();
+    block[..token.0.len()].copy_from_slice(&token.0);
+    block
+}
+
+fn read_pad(block: Block) -> u64 {
+    u128::from_le_bytes(block.into()) as u64
 }
 
 impl Part {
@@ -85,21 +97,48 @@ impl Part {
     }
 }
 
-/// Returns the output of each (part, token) of `lookups`, whose parts are all of one kind. For a
+/// Returns the shard's and the delta's output for each of `tokens`. All parts must be of one kind. For a
 /// stored token, the XOR of the table's and the key's output has its codes in the low bytes.
-pub(crate) fn look_up_all<'a>(
-    lookups: impl ExactSizeIterator<Item = (&'a Part, TokenHash)>,
-) -> Vec<u64> {
-    let mut outputs = Vec::with_capacity(lookups.len());
-    let mut located = Vec::with_capacity(lookups.len());
-    for (part, token) in lookups {
-        match &part.0 {
-            Contents::Table(table) => located.push(table.locate_cells(token)),
-            Contents::Key(key) => outputs.push(key.compute_pad(token)),
+pub(crate) fn look_up_all(shards: &[Part], delta: &Part, tokens: &[Token]) -> Vec<[u64; 2]> {
+    let mut outputs = vec![[0; 2]; tokens.len()];
+    for (tokens, outputs) in
+        (tokens.chunks(LOOKUP_GROUP_SIZE)).zip(outputs.chunks_mut(LOOKUP_GROUP_SIZE))
+    {
+        let mut hashes = [TokenHash([0; _]); LOOKUP_GROUP_SIZE];
+        let hashes = &mut hashes[..tokens.len()];
+        for (hash, token) in hashes.iter_mut().zip(tokens) {
+            *hash = token.to_hash();
+        }
+        let get_shard = |hash| &shards[select_shard(hash, shards.len())].0;
+        match &delta.0 {
+            Contents::Table(delta) => {
+                let mut cells = [[[&[0; 8]; 3]; 2]; LOOKUP_GROUP_SIZE];
+                for (cells, &hash) in cells.iter_mut().zip(&*hashes) {
+                    let Contents::Table(shard) = get_shard(hash) else {
+                        unreachable!("the parts are of one kind")
+                    };
+                    *cells = [shard.locate_cells(hash), delta.locate_cells(hash)];
+                }
+                // A loop of nothing but independent loads overlaps their cache misses.
+                for (output, [shard_cells, delta_cells]) in outputs.iter_mut().zip(&cells) {
+                    *output = [xor_cells(*shard_cells), xor_cells(*delta_cells)];
+                }
+            }
+            Contents::Key(delta) => {
+                let mut blocks = [Block::default(); LOOKUP_GROUP_SIZE];
+                for (block, &hash) in blocks.iter_mut().zip(&*hashes) {
+                    *block = create_pad_input(hash);
+                }
+                delta.cipher.encrypt_blocks(&mut blocks);
+                for ((output, &hash), block) in outputs.iter_mut().zip(&*hashes).zip(&blocks) {
+                    let Contents::Key(shard) = get_shard(hash) else {
+                        unreachable!("the parts are of one kind")
+                    };
+                    *output = [shard.compute_pad(hash), read_pad(*block)];
+                }
+            }
         }
     }
-    // A loop of nothing but independent loads overlaps their cache misses.
-    outputs.extend(located.into_iter().map(xor_cells));
     outputs
 }
 

@@ -117,18 +117,13 @@ impl HeldVersion {
     /// Returns the shard's and the delta's output for each of `tokens`, on the version's day that is
     /// nearest to `unix_ms`.
     pub fn look_up_outputs(&self, unix_ms: u64, tokens: &[Token]) -> Vec<u64> {
-        let mut outputs = look_up_all((0..2 * tokens.len()).map(|index| {
-            let token = tokens[index / 2].to_hash();
-            match Layer::ALL[index % 2] {
-                Layer::Shard => (&self.shards[select_shard(token, self.shards.len())], token),
-                Layer::Delta => (&self.delta, token),
-            }
-        }));
+        let mut outputs = look_up_all(&self.shards, &self.delta, tokens);
         let column = select_column(select_day(&self.unix_days, unix_ms));
-        for (index, output) in outputs.iter_mut().enumerate() {
-            *output = Layer::ALL[index % 2].select_code(*output, column);
+        for [shard, delta] in &mut outputs {
+            *shard = Layer::Shard.select_code(*shard, column);
+            *delta = Layer::Delta.select_code(*delta, column);
         }
-        outputs
+        outputs.into_flattened()
     }
 
     /// Encodes this holder's answer for `tokens` at `unix_ms`, each under the one of `sum_keys` at its index. The

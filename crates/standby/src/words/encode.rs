@@ -33,10 +33,27 @@ pub(crate) fn encode_outputs<F: Into<Factors>>(
     outputs: &[[u64; 2]],
     get_factors: impl Fn(usize) -> F,
 ) -> EncodedWords {
+    let mut words = Vec::with_capacity(kind.get_word_bytes() * outputs.len());
+    let get_factors = |index| get_factors(index).into();
+    EncodedWords {
+        negated_blinds: append_words(kind, batch_key, outputs, &get_factors, &mut words),
+        words,
+    }
+}
+
+/// Like [`encode_outputs`], but appends the words to `words`, and returns the negated blinds.
+pub(crate) fn append_words(
+    kind: HolderKind,
+    batch_key: [u8; 16],
+    outputs: &[[u64; 2]],
+    get_factors: &dyn Fn(usize) -> Factors,
+    words: &mut Vec<u8>,
+) -> Vec<FieldElement> {
     let cipher = Aes128Enc::new(&batch_key.into());
     let encrypt_blocks =
         |blocks: &mut [[u8; 16]]| cipher.encrypt_blocks(Block::cast_slice_from_core_mut(blocks));
-    let mut words = vec![0; kind.get_word_bytes() * outputs.len()];
+    let start = words.len();
+    words.resize(start + kind.get_word_bytes() * outputs.len(), 0);
     let mut negated_blinds = match kind {
         HolderKind::Table => Vec::new(),
         HolderKind::Key => vec![FieldElement::ZERO; outputs.len()],
@@ -69,7 +86,7 @@ pub(crate) fn encode_outputs<F: Into<Factors>>(
         );
         for (([shard, delta], headers), slots) in lookups.zip(&*headers).zip(&*slots) {
             let position = shard.position;
-            let bytes = &mut words[position * kind.get_word_bytes()..];
+            let bytes = &mut words[start + position * kind.get_word_bytes()..];
             match kind {
                 HolderKind::Table => {
                     shard.write_table_words(&headers[0], &slots[0], bytes);
@@ -77,7 +94,6 @@ pub(crate) fn encode_outputs<F: Into<Factors>>(
                 }
                 HolderKind::Key => {
                     let weights = get_factors(position)
-                        .into()
                         .compute_bit_weights()
                         .map(widen_element);
                     let blind = shard.write_key_words(&headers[0], &slots[0], weights, bytes)
@@ -87,10 +103,7 @@ pub(crate) fn encode_outputs<F: Into<Factors>>(
             }
         }
     }
-    EncodedWords {
-        words,
-        negated_blinds,
-    }
+    negated_blinds
 }
 
 /// One holder's output for one token in one layer.

@@ -16,7 +16,7 @@ mod tests;
 use std::ops::Range;
 
 pub use decode::decode_words;
-pub(crate) use encode::encode_outputs;
+pub(crate) use encode::{append_words, encode_outputs};
 use nilhaven_crypto::sharing::FieldElement;
 
 use crate::HolderKind;
