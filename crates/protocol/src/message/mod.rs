@@ -134,7 +134,15 @@ impl Message {
     }
 
     fn append_to(&self, frame: &mut Vec<u8>) {
-        frame.reserve(INITIAL_FRAME_CAPACITY.saturating_sub(frame.len()));
+        // A field that follows a long byte string would double the buffer, and so copy that string again.
+        let byte_count = match self {
+            Self::Member(MemberMessage::BatchReply { .. } | MemberMessage::Evaluate(_))
+            | Self::Aggregator(AggregatorMessage::Batch(_) | AggregatorMessage::Evaluated { .. }) => {
+                postcard::serialized_size(self).expect("a message is serializable")
+            }
+            _ => 0,
+        };
+        frame.reserve(byte_count.max(INITIAL_FRAME_CAPACITY.saturating_sub(frame.len())));
         postcard::to_extend(self, frame).expect("a message is serializable");
     }
 
