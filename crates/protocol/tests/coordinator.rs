@@ -114,6 +114,7 @@ fn create_ping(time: Micros) -> MemberMessage {
         min_round_trip: 1_000,
         manifest_version: 1,
         is_responder_ready: true,
+        is_uplink: true,
         known_run_id: None,
         suspect_ids: Default::default(),
     })

@@ -143,6 +143,8 @@ pub struct Ping {
     pub manifest_version: u32,
     /// Whether the sender can score batches.
     pub is_responder_ready: bool,
+    /// Whether the sender takes itself for its member's uplink node, which should get the batches.
+    pub is_uplink: bool,
     /// The last run of the receiver's acceptor whose history the sender has checked. `None` while a loss is undated.
     pub known_run_id: Option<u32>,
     /// The query IDs whose values the sender has found that this committee may have lost.

@@ -212,6 +212,7 @@ fn list_member_messages() -> Vec<MemberMessage> {
             round_trip: Some(25_000),
             manifest_version: 3,
             is_responder_ready: true,
+            is_uplink: true,
             known_run_id: Some(7),
             suspect_ids: create_suspect_ids(),
         }),

@@ -282,7 +282,7 @@ fn nodes_that_have_missed_more_restarts_than_a_history_holds_find_no_loss() {
     cluster.run_for(SECOND);
     let request = decide_request(&mut cluster, QUERIER);
     returning.iter().for_each(|&node| cluster.start_node(node));
-    // If the history has dropped its last restart, IDs are suspect until 1 s after the node has the committee's time.
+    // After a crash and the aggregators' reboots, IDs may be suspect until 1 s after the node has the committee's time.
     let ready_ping = cluster.run_until_frame(SECOND, |frame| {
         frame.sender == returning[0]
             && matches!(&frame.message, Message::Member(MemberMessage::Ping(ping)) if ping.is_responder_ready)

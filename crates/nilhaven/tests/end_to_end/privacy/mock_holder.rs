@@ -209,6 +209,7 @@ impl<'a> MockHolder<'a> {
                     .manifest()
                     .version,
                 is_responder_ready: true,
+                is_uplink: true,
             };
             for entry in &self.cluster.file.aggregators {
                 self.send_message(entry.node.node_id, MemberMessage::Ping(ping.clone()));

@@ -134,6 +134,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             min_round_trip: 0,
             manifest_version,
             is_responder_ready: true,
+            is_uplink: true,
             known_run_id: None,
             suspect_ids: Default::default(),
         };
