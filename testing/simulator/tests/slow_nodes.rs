@@ -352,3 +352,27 @@ fn siblings_replace_a_node_that_replies_late() {
         load.slow_node_count = 1;
     });
 }
+
+#[test]
+fn an_aggregator_with_frequent_short_pauses_coordinates_few_queries() {
+    let mut load = create_load([10, 40]);
+    load.measured.duration = 3 * DETECTION_TIME;
+    load.delays.round_trips = RoundTrips::OneNearAggregator([20 * MILLISECOND, 24 * MILLISECOND]);
+    let near_aggregator = NodeId::Aggregator {
+        aggregator: 0,
+        committee: 0,
+    };
+    let [running_fraction, paused_fraction] = [0.0, 0.4].map(|fraction| {
+        load.paused_fractions.by_node = [(near_aggregator, fraction)].into();
+        let result = run_seeds(&load, 0..1).unwrap().remove(0);
+        let queries = (result.queries.iter())
+            .filter(|query| query.started_at >= result.failed_at + DETECTION_TIME);
+        let near_queries =
+            (queries.clone()).filter(|query| query.attempts.first_coordinator == Some(0));
+        near_queries.count() as f64 / queries.count() as f64
+    });
+    assert!(
+        running_fraction > 0.5 && paused_fraction < 0.01,
+        "running_fraction = {running_fraction}, paused_fraction = {paused_fraction}"
+    );
+}
