@@ -281,8 +281,7 @@ impl Tokenizer {
         self.due_requests.push(output.request_id);
         let request = self.requests.get_mut(&output.request_id);
         let request = request.expect("a request outlives its job");
-        let has_spare_capacity =
-            context.congestion.has_spare_capacity() && !context.pacing.lacks_idle_cores();
+        let has_spare_capacity = evaluation::can_afford_spare(context);
         if let Err(server) = request.handle_job_output(output, has_spare_capacity, now) {
             self.key_checks.suspend_server(server, now);
             self.set_key_state(server, KeyState::Wrong, context);

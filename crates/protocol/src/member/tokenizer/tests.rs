@@ -435,6 +435,29 @@ fn no_spare_server_is_asked_while_cores_are_scarce() {
 }
 
 #[test]
+fn a_spare_server_is_asked_on_scarce_cores_if_every_quorum_is_delayed() {
+    for (delayed_count, expected_count) in [(2, 3), (3, 4), (5, 4)] {
+        let mut fixture = Fixture::new(5);
+        fixture.run_for(SECOND);
+        let Context { links, pacing, .. } = &mut fixture.context;
+        pacing.observe_waits(ThreadWaits {
+            contention_percent: 100,
+            ..ThreadWaits::default()
+        });
+        for server in (0..delayed_count).map(get_address) {
+            links.get_mut(server).unwrap().queue_time = 3 * MILLISECOND;
+        }
+        links.refresh_if_due(pacing, fixture.now);
+        let servers = list_asked_servers(&mut fixture, Purpose::Query);
+        assert_eq!(
+            servers.len(),
+            expected_count,
+            "delayed_count = {delayed_count}"
+        );
+    }
+}
+
+#[test]
 fn a_silent_server_costs_a_query_no_round_trip_and_becomes_suspect() {
     let mut fixture = Fixture::new(5);
     fixture.run_for(SECOND);
