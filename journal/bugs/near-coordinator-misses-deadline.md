@@ -9,6 +9,9 @@
 **Attempt.** [Ranking by the whole path's time](slow-member-selects-distant-coordinator.md) removed most of these cases. But that estimate is an upper bound, so gateways then
 [preferred a coordinator without k members](near-coordinator-lacks-members.md) on ordinary links. That takes one fault instead of two, so the rule was narrowed.
 
-**Fix.** [Routing by outcome](../design/routing-by-outcome.md).
+**First fix.** [Routing by outcome](../design/routing-by-outcome.md). It still lost three queries at each gateway and a trial every 2 to 16 s: 6 of 258 in one run. The test required only half of the verdicts.
 
-**Test.** `near_coordinator_misses_deadline.py`.
+**Second fix.** A *lower* bound cannot misjudge an ordinary link. Hop 3, the prepare's round trip to a quorum and the opening take that long even with cached tokens and members that answer at once. A coordinator
+for which they exceed the deadline now ranks below those that reach fewer members. No estimate had included the prepare.
+
+**Tests.** `a_coordinator_that_reaches_more_members_is_preferred_unless_its_ballot_outlasts_the_deadline`, and `near_coordinator_misses_deadline.py`, which now requires 99% of the verdicts.

@@ -20,6 +20,7 @@ MEMBER_ROUND_TRIPS_S = {} if IS_CONTROL else {("agg1", "bank5"): 0.17, ("agg2", 
 # A baseline is the least round trip of the last 8 to 16 s.
 BASELINE_DELAY_S = 18
 SAMPLE_DURATION_S = 10
+MIN_VERDICT_FRACTION = 0.99
 
 
 class DelayProxy(LinkProxy):
@@ -84,7 +85,7 @@ def find_violation(consortium):
     samples = [count_outcomes(querier.nodes[0]) for _ in range(2)]
     print(list(map(dict, samples)))
     outcomes = sum(samples, Counter())
-    if outcomes["verdict"] < outcomes.total() / 2:
+    if outcomes["verdict"] < MIN_VERDICT_FRACTION * outcomes.total():
         return f"only {outcomes['verdict']} of {outcomes.total()} queries get a verdict"
 
 
