@@ -88,6 +88,11 @@ pub struct RestartAge {
 }
 
 impl Restart {
+    /// Returns whether [`LogPosition::shows_votes`] holds for any source.
+    pub fn shows_votes(&self) -> bool {
+        (self.sources.iter()).any(|source| source.position.is_some_and(LogPosition::shows_votes))
+    }
+
     /// Returns whether the sources are distinct aggregator numbers.
     pub fn is_valid(&self) -> bool {
         let numbers = self.sources.iter().map(|source| source.aggregator);
@@ -115,8 +120,7 @@ impl LogHistory {
 
     /// Returns whether [`LogPosition::shows_votes`] holds for any source.
     pub fn shows_votes(&self) -> bool {
-        let mut sources = self.0.iter().flat_map(|restart| &restart.sources);
-        sources.any(|source| source.position.is_some_and(LogPosition::shows_votes))
+        self.0.iter().any(Restart::shows_votes)
     }
 
     /// Adds `restart`. It replaces the earlier attempts of its recovery, which can no longer complete.

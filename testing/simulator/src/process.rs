@@ -9,6 +9,7 @@ use nilhaven_protocol::member::{
     AggregatorAddress, LOG_RECORD_INTERVAL, LogRecord, MemberEvent, MemberNode, Outcome, Ticket,
 };
 use nilhaven_protocol::message::{AcceptorMessage, CoordinatorMessage, Message, Outbox, Rejection};
+use nilhaven_protocol::node::Node as _;
 use nilhaven_protocol::time::{Micros, Now};
 use nilhaven_protocol::timing::GATEWAY_TIMEOUT;
 
@@ -111,7 +112,9 @@ impl MemberProcess {
         if self.driver.events.iter().any(is_urgent) || now >= self.next_save_at {
             self.log_record = self.driver.node.create_log_record(now);
             self.driver.node.handle_saved_log_record(&self.log_record);
-            if self.driver.events.iter().any(is_urgent) && self.driver.node.has_queries() {
+            // The save may have released queries, or made pings due.
+            let has_work = self.driver.node.has_queries() || self.driver.node.get_timeout() == 0;
+            if self.driver.events.iter().any(is_urgent) && has_work {
                 output.timeout = now;
             }
             self.next_save_at = now + LOG_RECORD_INTERVAL;

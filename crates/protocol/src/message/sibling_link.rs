@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{MessageError, require};
-use crate::log_history::{MAX_RESTARTS, RestartId};
+use crate::log_history::{MAX_RESTARTS, RestartId, RunPosition};
 use crate::member::{Outcome, Query, Ticket};
 use crate::query::MAX_IDENTIFIERS;
 use crate::suspect_ids::SuspectIds;
@@ -61,8 +61,14 @@ pub struct SiblingLog {
     pub loss_restarts: Vec<RestartId>,
     /// The last restarts that the sender has checked, if it serves queries.
     pub served_restarts: Vec<RestartId>,
+    /// The last restarts for which `suspects` has every ID whose value the sender has seen and may have lost.
+    pub checked_restarts: Vec<RestartId>,
+    /// The last position that the sender has seen of each aggregator that it no longer hears.
+    pub idle_runs: BTreeMap<u8, RunPosition>,
     /// The IDs that the sender has found to be suspect.
     pub suspects: SuspectIds,
+    /// The IDs below this timestamp are suspect too, unless the committee's clock steps back.
+    pub clock_dated_end_ms: u64,
     /// For each node of the member, the timestamps that the last loss has made suspect, although it had not used them.
     pub unused_timestamps: BTreeMap<u8, Range<u64>>,
 }
@@ -73,6 +79,7 @@ impl SiblingMessage {
             let is_valid = |log: &SiblingLog| {
                 log.retired_run_ids.len() <= MAX_RETIRED_RUNS
                     && log.served_restarts.len() <= MAX_RESTARTS
+                    && log.checked_restarts.len() <= MAX_RESTARTS
                     && log.loss_restarts.len() <= MAX_RESTARTS
             };
             return require(

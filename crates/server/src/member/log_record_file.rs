@@ -306,6 +306,7 @@ mod tests {
                     "retired_run_ids": [6],
                     "findings": [{
                         "id": restart_id, "has_current_disks": true, "has_outdated_positions": true,
+                        "has_ended_runs": true, "has_unknown_runs": false,
                         "follows_anchor": true, "is_settled": true,
                     }],
                     "anchor": restart_id, "truncated_before": null, "last_loss": restart_id,
@@ -320,6 +321,13 @@ mod tests {
                     "loss": {"restart_id": restart_id, "age": 9, "end_epoch": 1},
                     "has_unsaved_positions": true, "heard_ms": 3, "has_missed_restarts": false,
                 },
+                "clock_dated_ids": {"end_ms": 8, "max_lead_ms": 4},
+                "sibling_wait": {
+                    "restart_ids": [restart_id], "has_unknown_runs": true, "undated_age": 9,
+                    "ids": [{"start": 2, "end": 9}], "clock_dated_ids": {"end_ms": 9, "max_lead_ms": 5},
+                },
+                "idle_aggregators": [1],
+                "activation_count": 2,
                 "unused_timestamps": {"0": {"start": 3, "end": 5}},
                 "reports": {"relays": [1]},
                 "has_time_gap": true,

@@ -71,17 +71,19 @@ fn node_that_has_missed_several_restarts_with_markers_makes_no_id_suspect() {
 }
 
 #[test]
-#[should_panic(expected = "an unused ID has expired; has_crashed = true")]
-fn known_issue_one_attested_reboot_expires_the_ids_of_a_member_node_that_crashed_meanwhile() {
-    for has_crashed in [false, true] {
+fn one_attested_reboot_expires_no_id_of_member_nodes_that_restarted_meanwhile() {
+    let cases = [0..0, 0..1, 1..2, 0..2].map(|nodes| [(nodes.clone(), false), (nodes, true)]);
+    for (restarted_nodes, closes_links) in cases.into_iter().flatten() {
         let mut cluster = start_system(1);
         decide_request(&mut cluster, QUERIER);
         cluster.crash_node_unchecked(A[0], UnsyncedLost);
         cluster.run_for(4 * SECOND);
         let unused_request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
-        if has_crashed {
-            restart_querier(&mut cluster, ProcessKilled);
+        let nodes = &cluster.list_member_nodes(QUERIER)[restarted_nodes.clone()];
+        if closes_links {
+            nodes.iter().for_each(|&node| cluster.kill_node(node));
         }
+        restart_together(&mut cluster, nodes, ProcessKilled);
         cluster.run_for(4 * SECOND);
         decide_request(&mut cluster, QUERIER);
         cluster.crash_node_unchecked(A[1], ProcessKilled);
@@ -92,10 +94,77 @@ fn known_issue_one_attested_reboot_expires_the_ids_of_a_member_node_that_crashed
         let outcome = run_request(&mut cluster, unused_request);
         assert!(
             outcome != Outcome::Rejected(Rejection::Expired),
-            "an unused ID has expired; has_crashed = {has_crashed}"
+            "an unused ID has expired; restarted_nodes = {restarted_nodes:?}, closes_links = {closes_links}"
         );
         get_sums(outcome);
     }
+}
+
+#[test]
+fn sibling_gives_no_second_answer_while_the_node_that_knows_is_paused_or_cut_off() {
+    for is_paused in [false, true] {
+        let mut cluster = start_system(1);
+        let earlier_request = decide_request(&mut cluster, QUERIER);
+        cluster.run_for(SECOND);
+        back_up_disks(&mut cluster);
+        let &[silent, sibling] = &cluster.list_member_nodes(QUERIER)[..] else {
+            panic!("a member has two nodes");
+        };
+        // No status shows the vote to another node.
+        cluster.hold_frames(|frame| {
+            matches!(
+                frame.message,
+                Message::Aggregator(AggregatorMessage::Status(_))
+            )
+        });
+        let request = decide_request(&mut cluster, QUERIER);
+        cluster.drop_held_frames();
+        if is_paused {
+            cluster.pause_node(silent, 10 * SECOND);
+        }
+        cluster.hold_frames(move |frame| {
+            let nodes = [frame.sender, frame.receiver];
+            !is_paused && nodes.contains(&silent) && !nodes.contains(&sibling)
+        });
+        restore_disks(&mut cluster, &A[..3]);
+        let mut run_at_sibling = |request| {
+            cluster.submit_request(request, 1);
+            cluster.run_for(QUERY_DEADLINE);
+            cluster.answers.pop().unwrap().outcome
+        };
+        for _ in 0..40 {
+            let outcome = run_at_sibling(request);
+            assert!(matches!(outcome, Outcome::Rejected(_)), "{outcome:?}");
+        }
+        assert_eq!(
+            run_at_sibling(request),
+            Outcome::Rejected(Rejection::Expired)
+        );
+        get_sums(run_at_sibling(earlier_request));
+    }
+}
+
+#[test]
+fn power_failure_of_the_aggregators_makes_no_id_suspect_that_every_sibling_has_checked() {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    let unused_request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    restart_together(&mut cluster, &A[..3], UnsyncedLost);
+    cluster.run_for(2 * SECOND);
+    get_sums(run_request(&mut cluster, unused_request));
+}
+
+#[test]
+fn old_disks_reopen_no_id_if_every_member_has_lost_its_record() {
+    let mut cluster = start_system(1);
+    let earlier_request = decide_request(&mut cluster, QUERIER);
+    back_up_disks(&mut cluster);
+    cluster.run_for(SECOND);
+    let request = decide_request(&mut cluster, QUERIER);
+    crash_members(&mut cluster, Replaced);
+    restore_disks(&mut cluster, &A[..3]);
+    assert_request_expires(&mut cluster, request);
+    assert_answer_is_retained(&mut cluster, earlier_request);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Decides whether a committee's log still holds every vote that this node has seen. No wall clock is involved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::Undated;
+use super::sibling_wait::UnmarkedRestart;
 use crate::log_history::{LogHistory, LogPosition, MAX_RESTARTS, Restart, RestartId, RunPosition};
 use crate::message::{LogStatus, MAX_RETIRED_RUNS};
 use crate::time::Micros;
@@ -57,6 +58,12 @@ struct Finding {
     /// Whether that depends on a position with [`Run::is_outdated`].
     #[serde(default)]
     has_outdated_positions: bool,
+    /// Whether that depends on a disk whose run has ended, of which a sibling may have seen a later position.
+    #[serde(default)]
+    has_ended_runs: bool,
+    /// Whether that depends on an aggregator that this node had never heard.
+    #[serde(default)]
+    has_unknown_runs: bool,
     /// Whether it has been in one history with [`Continuity::anchor`].
     follows_anchor: bool,
     /// Whether it has been accepted, or has counted as a loss.
@@ -126,6 +133,39 @@ impl Continuity {
         recent.map(|finding| finding.id).collect()
     }
 
+    /// Returns the recent restarts that have lost no vote which this node has seen, or whose findings are settled.
+    pub fn list_checked_restarts(&self) -> Vec<RestartId> {
+        let checked = (self.findings.iter().rev().take(MAX_RESTARTS)).filter(|finding| {
+            let is_intact = finding.has_current_disks && finding.follows_anchor;
+            !finding.has_unknown_runs
+                && (finding.is_settled || (is_intact && !finding.has_outdated_positions))
+        });
+        checked.map(|finding| finding.id).collect()
+    }
+
+    /// Lists the aggregators, each with its admitted run if its position is neither unknown nor outdated.
+    pub fn list_runs(&self) -> impl Iterator<Item = (u8, Option<RunPosition>)> {
+        self.runs.iter().map(|(&aggregator, run)| {
+            let position = run.position.filter(|_| !run.is_outdated);
+            let run_id = run.id;
+            (
+                aggregator,
+                position.map(|position| RunPosition { run_id, position }),
+            )
+        })
+    }
+
+    /// Takes the `last` position of `aggregator` that a sibling has seen. Returns whether this node now has that or a later one.
+    pub fn merge_position(&mut self, aggregator: u8, last: RunPosition) -> bool {
+        match self.runs.get_mut(&aggregator) {
+            Some(run) if run.id == last.run_id && run.position.is_some() => {
+                run.position = run.position.max(Some(last.position));
+                true
+            }
+            _ => self.retired_run_ids.contains(&last.run_id),
+        }
+    }
+
     pub fn list_retired_run_ids(&self) -> Vec<u32> {
         self.retired_run_ids.clone()
     }
@@ -141,10 +181,10 @@ impl Continuity {
         !new_ids.is_empty()
     }
 
-    pub fn mark_positions_outdated(&mut self) {
-        self.runs
-            .values_mut()
-            .for_each(|run| run.is_outdated = true);
+    pub fn mark_positions_outdated(&mut self, exempt_aggregators: &BTreeSet<u8>) {
+        for (aggregator, run) in &mut self.runs {
+            run.is_outdated |= !exempt_aggregators.contains(aggregator);
+        }
     }
 
     pub fn has_outdated_positions(&self) -> bool {
@@ -169,15 +209,16 @@ impl Continuity {
         true
     }
 
-    /// Checks the history in the `status` of a new run of `aggregator`, and returns why chosen values may be lost.
+    /// Checks the history in the `status` of a new run of `aggregator`, and returns why chosen values may be lost,
+    /// and the restarts that the siblings must check too.
     pub fn check_history(
         &mut self,
         aggregator: u8,
         status: &LogStatus,
         aggregator_count: usize,
-    ) -> Undated {
+    ) -> (Undated, Vec<UnmarkedRestart>) {
         let Some(history) = &status.history else {
-            return Undated::default();
+            return Default::default();
         };
         let restarts = history.list_restarts();
         let has_anchor =
@@ -189,7 +230,7 @@ impl Continuity {
         // A node that is heard for the first time may have run since before the other histories begin.
         let first_id = (self.truncated_before).filter(|_| !self.runs.contains_key(&aggregator));
         let (mut findings, mut first_epoch, mut first_loss) = (Vec::new(), None, None);
-        let mut loss_restarts = Vec::new();
+        let (mut loss_restarts, mut unmarked) = (Vec::new(), Vec::new());
         for restart in restarts
             .iter()
             .filter(|restart| Some(restart.id) >= first_id)
@@ -209,23 +250,34 @@ impl Continuity {
             }
             if restart.is_complete && !finding.is_settled {
                 let age = (status.restart_ages.iter()).find(|age| age.id == restart.id);
+                let has_markers = age.is_some_and(|age| age.has_markers);
+                let age = age.map_or(status.run_age, |age| age.age);
                 if has_loss {
                     first_loss.get_or_insert(restart.id);
                     let loss = Loss {
                         restart_id: restart.id,
-                        age: age.map_or(status.run_age, |age| age.age),
+                        age,
                         // The epochs of another lineage are not comparable.
                         end_epoch: (first_epoch.filter(|_| finding.follows_anchor)).unwrap_or(0),
                     };
                     found.loss = Some(found.loss.map_or(loss, |earlier| earlier.join(loss)));
                 }
-                found.has_unsaved_positions |=
-                    finding.has_outdated_positions && !age.is_some_and(|age| age.has_markers);
+                found.has_unsaved_positions |= finding.has_outdated_positions && !has_markers;
+                // Without a record, disks without votes are those of a founding.
+                let is_founding = finding.has_unknown_runs && !restart.shows_votes();
+                if finding.has_ended_runs && !has_markers && !is_founding {
+                    unmarked.push(UnmarkedRestart {
+                        id: restart.id,
+                        age,
+                        has_unknown_runs: finding.has_unknown_runs,
+                    });
+                }
                 (finding.is_settled, self.anchor) = (true, Some(restart.id));
             }
             findings.push(finding);
         }
         if found.loss.is_some() {
+            unmarked.clear();
             // Each recovering acceptor has its own restart, and one loss accounts for all of them.
             findings
                 .iter_mut()
@@ -243,7 +295,7 @@ impl Continuity {
         });
         self.findings.extend(findings);
         keep_last(&mut self.findings, MAX_FINDINGS);
-        found
+        (found, unmarked)
     }
 
     /// Returns whether later restarts may have displaced the anchor from `history`. After a loss, a history with
@@ -258,12 +310,15 @@ impl Continuity {
 
     fn compare_positions(&mut self, restart: &Restart, aggregator_count: usize) -> Finding {
         let (mut current_count, mut outdated_count) = (restart.sources.len(), 0);
+        let (mut running_count, mut unknown_count) = (0, 0);
         for source in &restart.sources {
-            let run = self.runs.get_mut(&source.aggregator);
-            let Some(run) = run.filter(|run| run.id != source.run_id) else {
+            let Some(run) = self.runs.get_mut(&source.aggregator) else {
+                unknown_count += 1;
                 continue;
             };
-            if source.position < run.position {
+            if run.id == source.run_id {
+                running_count += 1;
+            } else if source.position < run.position {
                 run.is_rolled_back = true;
                 current_count -= 1;
             } else {
@@ -274,6 +329,9 @@ impl Continuity {
             id: restart.id,
             has_current_disks: 2 * current_count >= aggregator_count,
             has_outdated_positions: 2 * (current_count - outdated_count) < aggregator_count,
+            has_ended_runs: 2 * running_count < aggregator_count,
+            has_unknown_runs: unknown_count > 0
+                && 2 * (current_count - unknown_count) < aggregator_count,
             follows_anchor: false,
             is_settled: false,
         }

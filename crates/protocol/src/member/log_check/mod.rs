@@ -5,21 +5,25 @@
 //! never a new one. See `journal/design/lost-decision-logs.md`.
 
 mod continuity;
+mod idle_links;
 mod own_ids;
 mod reports;
 mod sibling_logs;
+mod sibling_wait;
 #[cfg(test)]
 mod tests;
 mod used_timestamps;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use self::continuity::{Continuity, Loss};
+use self::idle_links::LinkState;
 use self::own_ids::{OwnIds, ProcessRecord};
 use self::reports::ReportWait;
+use self::sibling_wait::{ClockDatedIds, SiblingWait};
 use self::used_timestamps::{MAX_DRIFT_MS, UsedTimestamps};
 use super::links::AggregatorAddress;
 use crate::log_history::RunPosition;
@@ -56,7 +60,14 @@ struct CommitteeLog {
     /// Whether this node has seen a query or a vote. Until then, a consortium can be founded again at once.
     is_used: bool,
     suspects: SuspectIds,
+    /// Further IDs with [`Lookup::AnyValue`]. Aggregators do not relay them, since their end can fall.
+    clock_dated_ids: ClockDatedIds,
     undated: Undated,
+    sibling_wait: Option<SiblingWait>,
+    /// See [`idle_links`].
+    idle_aggregators: BTreeSet<u8>,
+    /// How often an aggregator has left `idle_aggregators`.
+    activation_count: u64,
     /// For each node of the member, the timestamps that its last loss has made suspect although it had not used them.
     unused_timestamps: BTreeMap<u8, Range<u64>>,
     reports: ReportWait,
@@ -79,7 +90,13 @@ impl CommitteeLog {
     }
 
     fn is_served(&self) -> bool {
-        self.is_dated() && !self.reports.lacks_min_reports()
+        self.is_dated() && self.sibling_wait.is_none() && !self.reports.lacks_min_reports()
+    }
+
+    /// Returns whether it is still open if the ID with `timestamp_ms` is suspect.
+    fn is_pending(&self, timestamp_ms: u64) -> bool {
+        !self.is_dated()
+            || (self.sibling_wait.as_ref()).is_some_and(|wait| wait.contains(timestamp_ms))
     }
 }
 
@@ -123,6 +140,7 @@ impl LogRecord {
     /// Notes that the node has served queries after it failed to replace the record, for any time and with any lead.
     pub fn mark_unbounded(&mut self) {
         self.process.get_or_insert_default().mark_unbounded();
+        (self.committees.values_mut()).for_each(|log| log.idle_aggregators.clear());
     }
 
     /// Returns whether only a little time has passed between the two records.
@@ -158,8 +176,11 @@ pub(super) struct LogCheck {
     /// How far the query IDs of each sibling may be ahead, in milliseconds, and when it last said so.
     sibling_leads: BTreeMap<u8, u64>,
     lead_heard_at: BTreeMap<u8, Micros>,
-    /// The committee's clock at the last status of each acceptor's admitted run.
-    heard_ms: BTreeMap<AggregatorAddress, u64>,
+    /// The last reading of the committee's clock, and its local time, at the last status of each admitted run.
+    heard: BTreeMap<AggregatorAddress, (u64, Micros)>,
+    /// The local time of the last reading.
+    read_at: Micros,
+    links: BTreeMap<AggregatorAddress, LinkState>,
     /// Since when the saved record has not covered the current time and lead.
     unsaved_since: Option<Micros>,
     /// [`SIBLING_TIMEOUT`] after the first reading of the clock.
@@ -177,9 +198,10 @@ impl LogCheck {
     pub fn from_record(mut record: LogRecord, node: u8, node_count: usize) -> Self {
         for log in record.committees.values_mut() {
             if (record.process.as_ref()).is_some_and(|process| !process.is_final) {
-                log.continuity.mark_positions_outdated();
+                (log.continuity).mark_positions_outdated(&log.idle_aggregators);
             }
             log.reports.clear_runs();
+            (log.sibling_wait.iter_mut()).for_each(SiblingWait::clear_local_times);
             // An added node has used no ID before a loss that all earlier nodes have reported.
             if record.node_count > 0
                 && let Some(unused) = log.find_unused_timestamps(record.node_count)
@@ -214,10 +236,11 @@ impl LogCheck {
         }
     }
 
-    /// Takes a result of [`Self::create_record`] that is synced.
-    pub fn handle_saved(&mut self, record: &LogRecord) {
+    /// Takes a result of [`Self::create_record`] that is synced. Returns whether further acceptors count.
+    pub fn handle_saved(&mut self, record: &LogRecord) -> bool {
         (record.process.iter()).for_each(|process| self.own_ids.handle_saved(process));
         self.unsaved_since = None;
+        self.activate_saved_links(record)
     }
 
     /// Takes the driver's word that the next process will call [`LogRecord::mark_unbounded`].
@@ -260,6 +283,7 @@ impl LogCheck {
         aggregator_count: usize,
         roster: u32,
     ) -> bool {
+        self.activate_link(acceptor);
         let log = self.committees.get(&acceptor.committee);
         let previous_anchor = log.and_then(|log| log.continuity.get_anchor());
         if !self.observe_position(acceptor, status.synced) {
@@ -267,7 +291,8 @@ impl LogCheck {
         }
         let is_admitted = self.observe_position(acceptor, status.synced);
         if is_admitted && self.own_ids.unix_ms > 0 {
-            self.heard_ms.insert(acceptor, self.own_ids.unix_ms);
+            self.heard
+                .insert(acceptor, (self.own_ids.unix_ms, self.read_at));
         }
         if let Some(log) = self.committees.get_mut(&acceptor.committee) {
             if is_admitted {
@@ -284,6 +309,7 @@ impl LogCheck {
     /// Records how far `acceptor` has got, and returns whether the shares of that run count.
     pub fn check_shares(&mut self, acceptor: AggregatorAddress, synced: RunPosition) -> bool {
         self.observe_position(acceptor, synced)
+            && !self.may_be_saved_as_idle(acceptor)
             && self.committees.get(&acceptor.committee).is_some_and(|log| {
                 !log.reports.is_awaited(acceptor.aggregator)
                     && !self.lacks_sibling_loss(acceptor.committee, log)
@@ -306,13 +332,14 @@ impl LogCheck {
         (self.committees.range(..acceptor.committee))
             .for_each(|(_, older)| new_log.suspects.merge(&older.suspects));
         let lacks_siblings = self.lacks_siblings();
-        let heard_ms = self.find_majority_heard_ms(acceptor.committee, aggregator_count);
+        let heard = self.find_majority_heard(acceptor.committee, aggregator_count);
         let log = self.committees.entry(acceptor.committee).or_insert(new_log);
         if lacks_siblings {
-            log.continuity.mark_positions_outdated();
+            log.continuity.mark_positions_outdated(&BTreeSet::new());
         }
         log.is_used |= status.synced.position.shows_votes() || history.shows_votes();
-        let found = (log.continuity).check_history(acceptor.aggregator, status, aggregator_count);
+        let (found, unmarked) =
+            (log.continuity).check_history(acceptor.aggregator, status, aggregator_count);
         if log.is_used {
             let undated = &mut log.undated;
             undated.loss = undated
@@ -325,21 +352,26 @@ impl LogCheck {
             }
             undated.has_unsaved_positions |= found.has_unsaved_positions;
             if found.has_unsaved_positions {
-                undated.heard_ms = undated.heard_ms.max(heard_ms);
+                undated.heard_ms = undated.heard_ms.max(heard.map(|(unix_ms, _)| unix_ms));
             }
             undated.has_missed_restarts |= found.has_missed_restarts;
+            for restart in
+                (unmarked.iter()).filter(|restart| self.node_count > 1 || restart.has_unknown_runs)
+            {
+                (log.sibling_wait.get_or_insert_default()).add_restart(restart, heard);
+            }
         }
         log.continuity
             .admit_run(acceptor.aggregator, status.synced, roster);
         self.has_urgent_change |= self.observe_position(acceptor, status.synced);
     }
 
-    /// Returns the committee's clock when this process last heard the admitted runs of most of `committee`.
-    fn find_majority_heard_ms(&self, committee: u8, aggregator_count: usize) -> Option<u64> {
-        let heard = (self.heard_ms.iter()).filter(|(acceptor, _)| acceptor.committee == committee);
-        let mut times_ms = Vec::from_iter(heard.map(|(_, &time_ms)| time_ms));
-        times_ms.sort_unstable();
-        times_ms.into_iter().nth_back(aggregator_count / 2)
+    /// Returns the entry of [`Self::heard`] by which this process last heard the admitted runs of most of `committee`.
+    fn find_majority_heard(&self, committee: u8, aggregator_count: usize) -> Option<(u64, Micros)> {
+        let heard = (self.heard.iter()).filter(|(acceptor, _)| acceptor.committee == committee);
+        let mut readings = Vec::from_iter(heard.map(|(_, &reading)| reading));
+        readings.sort_unstable();
+        readings.into_iter().nth_back(aggregator_count / 2)
     }
 
     /// Records how far `acceptor` has got, and returns whether that run is admitted.
@@ -375,6 +407,7 @@ impl LogCheck {
         retention_ms: u64,
         now: Micros,
     ) -> Vec<(u8, bool)> {
+        self.read_at = now;
         self.used.observe_clock(unix_ms, now);
         if self.own_ids.observe_clock(unix_ms, retention_ms, now) {
             self.siblings_due_at = now + SIBLING_TIMEOUT;
@@ -398,9 +431,19 @@ impl LogCheck {
                 && (awaits_siblings || self.needs_time_confirmation(committee, log));
             !log.is_dated() && !must_wait
         });
-        let due = Vec::from_iter(due.map(|(&number, log)| (number, log.undated.loss.is_some())));
+        let mut due =
+            Vec::from_iter(due.map(|(&number, log)| (number, log.undated.loss.is_some())));
         for &(committee, _) in &due {
             self.date_findings(committee, now);
+        }
+        (self.committees.values_mut()).for_each(|log| log.clock_dated_ids.observe_clock(unix_ms));
+        let waiting = (self.committees.iter()).filter(|(_, log)| log.sibling_wait.is_some());
+        for committee in Vec::from_iter(waiting.map(|(&number, _)| number)) {
+            if self.update_sibling_wait(committee, now)
+                && due.iter().all(|&(number, _)| number != committee)
+            {
+                due.push((committee, false));
+            }
         }
         due
     }
@@ -444,6 +487,7 @@ impl LogCheck {
         let settled = (undated.loss)
             .and_then(|loss| self.find_serving_sibling(committee, loss.restart_id))
             .cloned();
+        let lead_ms = self.get_max_sibling_lead_ms();
         let Some(log) = self.committees.get_mut(&committee) else {
             return;
         };
@@ -474,8 +518,10 @@ impl LogCheck {
             own_ids.insert_range(self.own_ids.get_current_ids());
         }
         if undated.has_unsaved_positions && settled.is_none() && self.node_count > 1 {
-            let lead_ms = self.sibling_leads.values().copied().max().unwrap_or(0);
-            own_ids.insert_range(self.own_ids.compute_sibling_ids(undated.heard_ms, lead_ms));
+            own_ids.insert_range(
+                self.own_ids
+                    .compute_sibling_ids(undated.heard_ms, 0, lead_ms),
+            );
         }
         log.suspects.insert_timestamps(Lookup::AnyValue, &own_ids);
     }
@@ -492,7 +538,9 @@ impl LogCheck {
             let end_ms = unused.map_or(range.end, |unused| unused.start.min(range.end));
             (timestamp_ms < end_ms).then_some((lookup, end_ms))
         };
+        let clock_dated = 0..log.map_or(0, |log| log.clock_dated_ids.end_ms);
         sets.flat_map(|suspects| suspects.find_ranges(timestamp_ms))
+            .chain([(Lookup::AnyValue, &clock_dated)])
             .filter_map(clip_range)
             .reduce(|first, second| (first.0.min(second.0), first.1.max(second.1)))
     }
@@ -507,7 +555,8 @@ impl LogCheck {
     /// Returns whether no new query of `committee` can get a verdict.
     pub fn refuses_new_queries(&self, committee: u8) -> bool {
         self.find_refusal(committee).is_some()
-            || (self.committees.get(&committee)).is_some_and(|log| !log.is_dated())
+            || (self.committees.get(&committee))
+                .is_some_and(|log| log.is_pending(self.own_ids.unix_ms))
     }
 
     /// Returns the longest result of [`Self::find_refusal`].
@@ -530,10 +579,11 @@ impl LogCheck {
         committee: u8,
         query_id: QueryId,
     ) -> Result<Option<Lookup>, Rejection> {
-        if (self.committees.get(&committee)).is_some_and(|log| !log.is_dated()) {
+        let timestamp_ms = query_id.get_timestamp_ms();
+        if (self.committees.get(&committee)).is_some_and(|log| log.is_pending(timestamp_ms)) {
             return Err(Rejection::Unavailable);
         }
-        let suspicion = self.find_suspicion(committee, query_id.get_timestamp_ms());
+        let suspicion = self.find_suspicion(committee, timestamp_ms);
         Ok(suspicion.map(|(lookup, _)| lookup))
     }
 

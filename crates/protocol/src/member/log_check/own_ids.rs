@@ -106,6 +106,11 @@ impl OwnIds {
         (self.saved_lead_ms, self.saved_ms) = (MAX_FUTURE_MS, None);
     }
 
+    /// Returns whether the next process will trust the saved record.
+    pub fn is_bounded_by_record(&self) -> bool {
+        self.saved_ms.is_some()
+    }
+
     /// Takes the committee's clock. Returns whether this is its first reading.
     pub fn observe_clock(&mut self, unix_ms: u64, retention_ms: u64, now: Micros) -> bool {
         (self.unix_ms, self.retention_ms) = (unix_ms, retention_ms);
@@ -133,7 +138,12 @@ impl OwnIds {
 
     /// Returns the IDs that a process with `lead_ms` may have opened, if it has stopped by now, and at most
     /// `max_duration_ms` after the reading `known_ms`.
-    fn compute_id_range(&self, known_ms: u64, max_duration_ms: u64, lead_ms: u64) -> Range<u64> {
+    pub fn compute_id_range(
+        &self,
+        known_ms: u64,
+        max_duration_ms: u64,
+        lead_ms: u64,
+    ) -> Range<u64> {
         let elapsed_ms =
             (self.unix_ms.checked_sub(known_ms)).unwrap_or(LOG_RECORD_INTERVAL / MILLISECOND);
         let stopped_ms = known_ms.saturating_add(elapsed_ms.min(max_duration_ms));
@@ -143,10 +153,17 @@ impl OwnIds {
     }
 
     /// Returns the IDs that a sibling with `lead_ms` may have opened before a restart. `heard_ms` is when this
-    /// process last heard a majority of the earlier runs, if it has.
-    pub fn compute_sibling_ids(&self, heard_ms: Option<u64>, lead_ms: u64) -> Range<u64> {
+    /// process last heard a majority of the earlier runs, if it has, and the restart is at most `silence_ms` later.
+    pub fn compute_sibling_ids(
+        &self,
+        heard_ms: Option<u64>,
+        silence_ms: u64,
+        lead_ms: u64,
+    ) -> Range<u64> {
         match heard_ms {
-            Some(heard_ms) => self.compute_id_range(heard_ms, MAX_UNSAVED_MS, lead_ms),
+            Some(heard_ms) => {
+                self.compute_id_range(heard_ms, MAX_UNSAVED_MS.max(silence_ms), lead_ms)
+            }
             None => self.compute_id_range(
                 self.previous.unix_ms,
                 self.get_previous_max_unsaved_ms(),

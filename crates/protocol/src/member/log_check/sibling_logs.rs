@@ -18,7 +18,16 @@ impl LogCheck {
                 true => log.continuity.list_recent_restarts(),
                 false => Vec::new(),
             },
+            checked_restarts: match log.is_dated() {
+                true => log.continuity.list_checked_restarts(),
+                false => Vec::new(),
+            },
+            idle_runs: (log.continuity.list_runs())
+                .filter(|(aggregator, _)| log.idle_aggregators.contains(aggregator))
+                .filter_map(|(aggregator, run)| Some((aggregator, run?)))
+                .collect(),
             suspects: log.suspects.clone(),
+            clock_dated_end_ms: log.clock_dated_ids.end_ms,
             unused_timestamps: log.unused_timestamps.clone(),
         };
         self.committees.iter().map(create_log).collect()
@@ -49,9 +58,19 @@ impl LogCheck {
     }
 
     pub fn remove_sibling(&mut self, node: u8) {
-        self.sibling_logs.remove(&node);
+        let sibling_logs = self.sibling_logs.remove(&node).unwrap_or_default();
         self.lead_heard_at.remove(&node);
-        (self.committees.values_mut()).for_each(|log| log.continuity.mark_positions_outdated());
+        for (&committee, log) in &mut self.committees {
+            let sibling = sibling_logs.iter().filter(|log| log.committee == committee);
+            let known = (sibling.flat_map(|sibling| &sibling.idle_runs))
+                .filter(|&(&aggregator, &last)| log.continuity.merge_position(aggregator, last));
+            let known = known.map(|(&aggregator, _)| aggregator).collect();
+            log.continuity.mark_positions_outdated(&known);
+        }
+    }
+
+    pub(super) fn get_max_sibling_lead_ms(&self) -> u64 {
+        self.sibling_leads.values().copied().max().unwrap_or(0)
     }
 
     pub(super) fn lacks_siblings(&self) -> bool {

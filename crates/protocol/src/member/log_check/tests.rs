@@ -182,7 +182,10 @@ fn new_gateway_accepts_a_run_that_is_older_than_a_full_history() {
     scenario.check = LogCheck::default();
     scenario.start_run(0, 100);
     assert!(scenario.check.check_status(get_address(1), &old_run, 3, 0));
-    assert!(!scenario.run_clock(NOW_S, 1));
+    // Without a record, it cannot verify restarts without markers.
+    scenario.run_clock(NOW_S, 1);
+    assert_eq!(scenario.find_lookup(NOW_S), Ok(Some(Lookup::AnyValue)));
+    assert_eq!(scenario.find_lookup(NOW_S + 1), Ok(None));
 }
 
 #[test]
@@ -476,6 +479,11 @@ fn restart_without_markers_makes_the_ids_of_a_disconnected_sibling_suspect() {
             scenario.check.remove_sibling(0);
         }
         restart_without_markers(&mut scenario, NOW_S + 110);
+        if !is_disconnected {
+            let logs = scenario.check.list_sibling_logs(false);
+            scenario.check.handle_sibling_logs(0, logs, scenario.now);
+            scenario.run_clock(NOW_S + 111, 1);
+        }
         let expected = is_disconnected.then_some(Lookup::AnyValue);
         assert_eq!(scenario.find_lookup(NOW_S + 100), Ok(expected));
         assert_eq!(scenario.find_lookup(NOW_S + 112), Ok(None));
@@ -491,6 +499,8 @@ fn lead_of_a_sibling_outlives_a_crash_and_expires_while_it_is_connected() {
         scenario.check = LogCheck::from_record(scenario.check.create_record(scenario.now), 1, 2);
         let restarted_s = NOW_S + 101 + connected_s;
         restart_without_markers(&mut scenario, restarted_s);
+        // A starting node waits for its siblings.
+        scenario.run_clock(restarted_s + 1, 2);
         assert_eq!(scenario.find_lookup(restarted_s + 45), Ok(expected));
     }
 }
@@ -509,29 +519,119 @@ fn clocks_that_are_far_ahead_at_a_restart_extend_no_range_of_a_sibling() {
 }
 
 #[test]
-#[should_panic(expected = "the ID can get a second answer")]
-fn known_issue_a_node_that_was_down_reopens_an_id_of_a_sibling_that_is_down_now() {
+fn node_that_was_down_suspects_the_ids_of_an_absent_sibling_until_the_restart() {
     let mut scenario = start_connected_sibling();
     scenario.check.is_stopped = true;
     scenario.check = LogCheck::from_record(scenario.check.create_record(scenario.now), 1, 2);
     // The sibling answers an ID at NOW_S + 200 and crashes, and the disks return to NOW_S + 150.
     restart_without_markers(&mut scenario, NOW_S + 210);
-    assert!(
-        scenario.check_id(NOW_S + 200).is_err(),
-        "the ID can get a second answer"
-    );
+    assert_eq!(scenario.check_id(NOW_S + 200), Err(Rejection::Unavailable));
+    assert_eq!(scenario.check_id(NOW_S + 211), Ok(()));
+    scenario.run_clock(NOW_S + 211, 2);
+    assert_eq!(scenario.check_id(NOW_S + 200), Err(Rejection::Expired));
+    // The clocks may have been ahead.
+    scenario.run_clock(NOW_S + 180, 1);
+    assert_eq!(scenario.check_id(NOW_S + 179), Err(Rejection::Expired));
+    assert_eq!(scenario.check_id(NOW_S + 181), Ok(()));
 }
 
 #[test]
-#[should_panic(expected = "the ID can get a second answer")]
-fn known_issue_a_node_reopens_an_id_of_a_connected_sibling_that_has_not_seen_the_restart() {
+fn node_that_was_cut_off_for_long_suspects_the_ids_of_an_absent_sibling_until_the_restart() {
     let mut scenario = start_connected_sibling();
-    // The sibling answers an ID at NOW_S + 100, and then reaches no aggregator. Their disks return to just before.
-    restart_without_markers(&mut scenario, NOW_S + 110);
-    assert!(
-        scenario.check_id(NOW_S + 100).is_err(),
-        "the ID can get a second answer"
+    scenario.check.remove_sibling(0);
+    scenario.now += 100 * SECOND;
+    restart_without_markers(&mut scenario, NOW_S + 201);
+    assert_eq!(
+        scenario.find_lookup(NOW_S + 200),
+        Ok(Some(Lookup::AnyValue))
     );
+    assert_eq!(scenario.find_lookup(NOW_S + 203), Ok(None));
+}
+
+#[test]
+fn ids_of_a_connected_sibling_wait_for_its_check_and_become_suspect_without_one() {
+    for has_crashed in [false, true] {
+        let mut scenario = start_connected_sibling();
+        // The sibling answers an ID at NOW_S + 100, and then reaches no aggregator. Their disks return to just before.
+        restart_without_markers(&mut scenario, NOW_S + 110);
+        if has_crashed {
+            let record = scenario.check.create_record(scenario.now);
+            scenario.check = LogCheck::from_record(record, 1, 2);
+        }
+        assert_eq!(scenario.check_id(NOW_S + 100), Err(Rejection::Unavailable));
+        assert_eq!(scenario.check_id(NOW_S + 111), Ok(()));
+        assert!(scenario.run_clock(NOW_S + 111, 5));
+        assert_eq!(scenario.check_id(NOW_S + 100), Err(Rejection::Expired));
+    }
+}
+
+#[test]
+fn check_of_a_sibling_brings_its_suspect_ids() {
+    let mut scenario = start_connected_sibling();
+    restart_without_markers(&mut scenario, NOW_S + 110);
+    let mut logs = scenario.check.list_sibling_logs(false);
+    let timestamps = TimestampSet::from(0..(NOW_S + 50) * 1000);
+    (logs[0].suspects).insert_timestamps(Lookup::AnyValue, &timestamps);
+    scenario.check.handle_sibling_logs(0, logs, scenario.now);
+    scenario.run_clock(NOW_S + 111, 1);
+    assert_eq!(scenario.check_id(NOW_S + 49), Err(Rejection::Expired));
+    assert_eq!(scenario.check_id(NOW_S + 100), Ok(()));
+}
+
+#[test]
+fn idle_aggregator_counts_again_only_once_a_record_without_that_mark_is_saved() {
+    let mut scenario = Scenario::start();
+    scenario.restart_gateway();
+    let status = scenario.start_run(0, 2);
+    let (check, acceptor) = (&mut scenario.check, get_address(0));
+    let mut earlier_records = vec![check.create_record(0)];
+    check.mark_idle_aggregators(0);
+    assert!(check.check_status(acceptor, &status, 3, 0));
+    check.mark_idle_aggregators(0);
+    check.mark_idle_aggregators(3 * SECOND);
+    earlier_records.push(check.create_record(SECOND));
+    assert!(!check.check_shares(acceptor, status.synced));
+    assert!(!check.check_status(acceptor, &status, 3, 0));
+    for record in earlier_records {
+        assert!(!check.handle_saved(&record));
+        assert!(!check.check_shares(acceptor, status.synced));
+    }
+    assert!(check.handle_saved(&check.create_record(SECOND)));
+    assert!(check.check_shares(acceptor, status.synced));
+}
+
+#[test]
+fn crash_outdates_the_position_of_an_idle_aggregator_only_after_a_failed_save() {
+    for is_unbounded in [false, true] {
+        let mut scenario = Scenario::start();
+        scenario.check.mark_idle_aggregators(0);
+        scenario.check.mark_idle_aggregators(3 * SECOND);
+        let mut record = scenario.check.create_record(scenario.now);
+        if is_unbounded {
+            record.mark_unbounded();
+        }
+        scenario.check = LogCheck::from_record(record, 0, 1);
+        restart_without_markers(&mut scenario, NOW_S + 10);
+        let expected = is_unbounded.then_some(Lookup::AnyValue);
+        assert_eq!(scenario.find_lookup(NOW_S), Ok(expected));
+    }
+}
+
+#[test]
+fn node_keeps_the_last_positions_of_the_idle_aggregators_of_a_sibling_that_leaves() {
+    let mut scenario = start_connected_sibling();
+    let mut logs = scenario.check.list_sibling_logs(true);
+    for (aggregator, run) in scenario.check.committees[&0].continuity.list_runs() {
+        let mut run = run.unwrap();
+        run.position.vote_count += 1;
+        logs[0].idle_runs.insert(aggregator, run);
+    }
+    scenario.check.handle_sibling_logs(0, logs, scenario.now);
+    scenario.check.remove_sibling(0);
+    restart_without_markers(&mut scenario, NOW_S + 110);
+    scenario.run_clock(NOW_S + 111, 1);
+    let lookup = scenario.find_lookup(NOW_S + 100);
+    assert_eq!(lookup, Ok(Some(Lookup::VotedBefore(3))));
 }
 
 #[test]
