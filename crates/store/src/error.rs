@@ -159,6 +159,11 @@ pub enum Unavailability {
         "the token may have been revoked, because this node reaches neither enough of its siblings nor a majority of the aggregators; see /readyz, or use http.recovery_token"
     )]
     UnknownRevocations,
+    /// The node's disk may precede a revocation. It is never sent to a peer.
+    #[error(
+        "the token may have been revoked, because this node's disk may be old and it has reached no majority of the aggregators since its start; see /readyz, or use http.recovery_token"
+    )]
+    UnreadFence,
 }
 
 /// The node holds no freshness lease, so its index may lack acknowledged reports.

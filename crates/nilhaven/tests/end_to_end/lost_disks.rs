@@ -8,8 +8,8 @@ use serde_json::Value;
 
 use crate::disputes::{open_dispute, wait_for_incoming};
 use crate::harness::{
-    TIMEOUT, TestCluster, TestDirectory, build_command, build_query, build_report, list_files,
-    wait_until,
+    RECOVERY_TOKEN, TIMEOUT, TestCluster, TestDirectory, build_command, build_query, build_report,
+    list_files, wait_until,
 };
 
 pub const MEMBER: &str = "m01";
@@ -72,13 +72,19 @@ pub fn wait_for_cause(cluster: &TestCluster, cause: &str) {
 
 /// Runs a command against the member. Returns its output, as an error if it fails.
 pub fn run_command(cluster: &TestCluster, arguments: &[&str]) -> Result<String, String> {
+    let token = cluster.file.get_api_token(NODES[0]).unwrap();
+    run_command_with_token(cluster, &token, arguments)
+}
+
+fn run_command_with_token(
+    cluster: &TestCluster,
+    token: &str,
+    arguments: &[&str],
+) -> Result<String, String> {
     let mut command = build_command(arguments);
     command.arg("--url");
     command.arg(&cluster.file.find_node(NODES[0]).unwrap().url);
-    command.env(
-        "NILHAVEN_TOKEN",
-        cluster.file.get_api_token(NODES[0]).unwrap(),
-    );
+    command.env("NILHAVEN_TOKEN", token);
     let output = command.output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     if output.status.success() {
@@ -189,11 +195,14 @@ fn without_aggregators_a_store_is_exported_only_as_unverified() {
     for name in ["a0", "a1", "a2"] {
         cluster.processes.kill_node(name).unwrap();
     }
+    cluster.set_recovery_token(node);
+    let run_recovery_command =
+        |arguments: &[&str]| run_command_with_token(&cluster, RECOVERY_TOKEN, arguments);
     let restart_node = || {
         cluster.kill_member(MEMBER);
         cluster.processes.start_node(node).unwrap();
         wait_until("the store", || {
-            run_command(&cluster, &["token", "list"]).map(drop)
+            run_recovery_command(&["token", "list"]).map(drop)
         });
     };
     restart_node();
@@ -203,7 +212,7 @@ fn without_aggregators_a_store_is_exported_only_as_unverified() {
     assert!(output.contains("case-2"), "{output}");
 
     replace_directories(&cluster);
-    wait_until("the store", || run_command(&cluster, &["token", "list"]));
+    wait_until("the store", || run_recovery_command(&["token", "list"]));
     // After this, the attestation marker is intact again.
     wait_until("a voter", || {
         let store = get_store_status(&cluster, node);
@@ -216,15 +225,22 @@ fn without_aggregators_a_store_is_exported_only_as_unverified() {
         ("GET", "/v1/reports/case-1", ""),
         ("POST", "/v1/report-searches", search),
     ] {
-        let response = cluster.send(node, method, path, body);
+        let response = cluster.send_with_token(node, RECOVERY_TOKEN, method, path, body);
         assert!(
             response.status == 503 && response.text.contains("--unverified"),
             "{response:?}"
         );
-        let response = cluster.send(node, method, &format!("{path}?unverified=true"), body);
+        let path = format!("{path}?unverified=true");
+        let response = cluster.send_with_token(node, RECOVERY_TOKEN, method, &path, body);
         assert!(response.text.contains("case-1"), "{response:?}");
+        // Any other token may have been revoked since.
+        let response = cluster.send(node, method, &path, body);
+        assert!(
+            response.status == 503 && response.text.contains("http.recovery_token"),
+            "{response:?}"
+        );
     }
-    let output = run_command(&cluster, &["export", "--unverified"]).unwrap();
+    let output = run_recovery_command(&["export", "--unverified"]).unwrap();
     assert!(
         output.contains("case-1") && !output.contains("case-2"),
         "{output}"

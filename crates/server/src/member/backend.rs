@@ -216,7 +216,7 @@ impl NodeBackend for Node {
     ) -> Result<Option<Caller>, Unavailable> {
         let caller = self.store.find_caller(credential, freshness).await;
         caller.map_err(|cause| match cause {
-            Unavailability::UncertainTokenExpiry | Unavailability::UnknownRevocations => Unavailable(cause.to_string()),
+            Unavailability::UncertainTokenExpiry | Unavailability::UnknownRevocations | Unavailability::UnreadFence => Unavailable(cause.to_string()),
             _ => Unavailable(format!(
                 "the report store is unavailable, so the member's other nodes cannot confirm the bearer token: {cause}"
             ))

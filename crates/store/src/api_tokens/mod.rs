@@ -26,6 +26,17 @@ use crate::writer::commit_operation;
 /// How long a request with an unknown token waits to learn whether another node just created it.
 const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Waits for the first read of the fence, unless the marker shows that the disk has been intact since an earlier one.
+/// The whole group may be on disks from before a revocation, so its leader's table does not suffice.
+async fn wait_for_earlier_revocations(node: Arc<Node>) -> Result<(), Unavailability> {
+    if node.directory.attestor.has_verified_history() {
+        return Ok(());
+    }
+    let first_read = node.history.fence.wait_for_first_read();
+    (tokio::time::timeout(node.get_request_timeout(), first_read).await)
+        .map_err(|_| Unavailability::UnreadFence)
+}
+
 impl Store {
     /// Returns the holder of `credential`, or `None` if it is unknown, revoked or expired.
     ///
@@ -39,6 +50,7 @@ impl Store {
     ) -> Result<Option<Caller>, Unavailability> {
         let node = &self.inner.node;
         let hash = hash_credential(credential);
+        let was_fence_read = node.history.fence.has_been_read();
         let (mut record, freshness) = node.api_tokens.find_record(&hash, &node.history.fence);
         let is_valid = |record: TokenRecord| record.is_valid(|| self.get_time_range());
         let is_final_rejection = match (record, credential) {
@@ -62,6 +74,12 @@ impl Store {
         };
         if let Some(timeout) = refresh_timeout {
             self.run_on_store_thread(|node| async move { refresh_tokens(&node, timeout).await })
+                .await?;
+            (record, _) = node.api_tokens.find_record(&hash, &node.history.fence);
+        }
+        // This follows the refresh, because an open log has been compared with the marker.
+        if required == TokenFreshness::Current && record.is_some() && !was_fence_read {
+            self.run_on_store_thread(wait_for_earlier_revocations)
                 .await?;
             (record, _) = node.api_tokens.find_record(&hash, &node.history.fence);
         }

@@ -63,8 +63,12 @@ impl Fence {
         self.facts.borrow().get_newest_history()
     }
 
+    pub(crate) fn has_been_read(&self) -> bool {
+        self.lease_end_ms.load(Ordering::Acquire) > 0
+    }
+
     pub(crate) async fn wait_for_first_read(&self) {
-        poll_until(|| self.lease_end_ms.load(Ordering::Acquire) > 0).await;
+        poll_until(|| self.has_been_read()).await;
     }
 
     pub(crate) async fn wait_for_lease(&self) {

@@ -432,22 +432,33 @@ async fn node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the revoked token is accepted")]
-async fn known_issue_older_disks_without_a_read_of_the_fence_accept_a_revoked_token() {
+async fn older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence() {
     let mut group = Group::start(1).await;
     let secret = create_token(&group, "operator").await;
     group.kill_all();
     group.save_disk(0);
     group.start_all().await;
+    let fence = TestFence::default();
+    fence.is_reachable.store(true, Ordering::Relaxed);
+    fence.connect_store(group.get_store(0));
     revoke_token(&group, "operator").await;
     group.kill_all();
     group.restore_disk(0);
-    group.start_all().await;
+    group.witness.send_replace(None);
+    group.start_node(0);
     let store = group.get_store(0);
     store.enable_fence([0; 32]);
-    let caller = store.find_caller(to_credential(&secret), Current).await;
-    assert!(
-        !matches!(caller, Ok(Some(_))),
-        "the revoked token is accepted"
-    );
+    let credential = to_credential(&secret);
+    wait_until("the tokens are confirmed", || {
+        check_token(store, credential, Confirmed) == Some(true)
+    })
+    .await;
+    let caller = store.find_caller(credential, Current).await;
+    assert!(caller.is_err(), "the revoked token is accepted");
+
+    store.set_fence_tags(fence.list_tags());
+    store.record_fence_read(|| Duration::ZERO);
+    assert_eq!(store.find_caller(credential, Current).await, Ok(None));
+    let caller = store.find_caller(Credential::Config, Current).await;
+    assert!(matches!(caller, Ok(Some(_))), "{caller:?}");
 }
