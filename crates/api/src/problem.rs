@@ -59,7 +59,7 @@ define_problem_codes! {
     TokenConflict = "token_conflict", 409, "The change conflicts with the existing API tokens";
     AttestationRefused = "attestation_refused", 409, "The node does not accept the attestation";
     StagedBatchesLost = "staged_batches_lost", 409, "The store lacks some of the staged batches";
-    QueryExpired = "query_expired", 410, "The query ID is older than the retention period";
+    QueryExpired = "query_expired", 410, "The query ID has expired";
     BodyTooLarge = "body_too_large", 413, "The body exceeds the size limit";
     UnsupportedEncoding = "unsupported_encoding", 415, "The body is compressed";
     InvalidRequest = "invalid_request", 422, "A field is missing, unknown or invalid";

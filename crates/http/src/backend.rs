@@ -559,8 +559,10 @@ pub enum QueryError {
     /// The ID was decided for another request.
     #[error("the query ID was used before with other identifiers, or with another order of them")]
     Conflict,
-    /// The ID is below the retention watermark.
-    #[error("the timestamp of the query ID is older than the retention period")]
+    /// The ID is below the retention watermark, or is suspect and has no value.
+    #[error(
+        "the query ID is older than the retention period, or precedes a restart of the aggregators that may have lost its answer; send the query under a new ID"
+    )]
     Expired,
     /// The ID is too far ahead of the committee's clock.
     #[error("the timestamp of the query ID is too far in the future; check the client's clock")]

@@ -235,7 +235,7 @@ fn describe_outcome(trace: &QueryTrace) -> (&'static str, String) {
             ),
             Rejection::Expired => (
                 ProblemCode::QueryExpired.as_str(),
-                "the query ID was older than the retention period",
+                "the query ID was older than the retention period, or preceded a restart of the aggregators that may have lost its answer",
             ),
             Rejection::NotDecided => (
                 ProblemCode::QueryIdConflict.as_str(),

@@ -16,6 +16,9 @@ use crate::timestamp_set::TimestampSet;
 
 /// The lead that every record covers.
 const MIN_LEAD_MS: u64 = 500;
+/// How long a raised lead lasts after the last ID that needed a quarter of it. That ID is in the past by then, and
+/// the positions of its votes are saved.
+const LEAD_LIFETIME: Micros = 5 * MAX_FUTURE_MS * MILLISECOND;
 /// How far two readings of the committee's clock may disagree.
 const CLOCK_ERROR_MS: u64 = 500;
 /// An idle node saves its record this often.
@@ -62,6 +65,8 @@ pub(super) struct OwnIds {
     /// Above every ID that this process has submitted.
     end_ms: u64,
     lead_ms: u64,
+    /// The local time of the first reading after the last ID that needed `lead_ms`.
+    lead_needed_at: Option<Micros>,
     saved_lead_ms: u64,
     /// The reading in the saved record. `None` if the driver keeps no record, or has marked it as unbounded.
     saved_ms: Option<u64>,
@@ -114,6 +119,7 @@ impl OwnIds {
     /// Takes the committee's clock. Returns whether this is its first reading.
     pub fn observe_clock(&mut self, unix_ms: u64, retention_ms: u64, now: Micros) -> bool {
         (self.unix_ms, self.retention_ms) = (unix_ms, retention_ms);
+        self.expire_lead(now);
         if self.first_reading.is_some() {
             return false;
         }
@@ -127,6 +133,15 @@ impl OwnIds {
         self.earlier_ids = self.previous.earlier_ids.clone();
         self.earlier_ids.insert_range(ids);
         true
+    }
+
+    /// Lowers a lead that is no longer needed to one that covers every ID which is still ahead.
+    fn expire_lead(&mut self, now: Micros) {
+        if now >= *self.lead_needed_at.get_or_insert(now) + LEAD_LIFETIME {
+            self.lead_ms = self.lead_ms.min(self.end_ms.saturating_sub(self.unix_ms));
+            self.saved_lead_ms = self.saved_lead_ms.min(self.lead_ms);
+            self.lead_needed_at = Some(now);
+        }
     }
 
     fn get_previous_max_unsaved_ms(&self) -> u64 {
@@ -183,6 +198,9 @@ impl OwnIds {
 
     /// Raises the lead to at least `lead_ms`, and returns whether it has changed.
     pub fn raise_lead(&mut self, lead_ms: u64) -> bool {
+        if lead_ms > MIN_LEAD_MS.max(self.lead_ms / 4) {
+            self.lead_needed_at = None;
+        }
         let is_too_low = lead_ms > self.lead_ms.max(MIN_LEAD_MS);
         if is_too_low {
             self.lead_ms = (2 * lead_ms).min(MAX_FUTURE_MS).max(lead_ms);

@@ -659,6 +659,24 @@ fn reserve_id_at(scenario: &mut Scenario, unix_s: u64, lead_s: u64) -> bool {
 }
 
 #[test]
+fn lead_ends_five_minutes_after_the_last_id_that_needed_it() {
+    for (elapsed_s, expected) in [(290, Some(Lookup::AnyValue)), (310, None)] {
+        let mut scenario = Scenario::start();
+        assert!(!reserve_id_at(&mut scenario, NOW_S + 1, 30));
+        let record = scenario.check.create_record(scenario.now);
+        scenario.check.handle_saved(&record);
+        scenario.run_clock(NOW_S + 2, elapsed_s);
+        let record = scenario.check.create_record(scenario.now);
+        scenario.check.handle_saved(&record);
+        let unix_s = NOW_S + 2 + elapsed_s;
+        assert_eq!(reserve_id_at(&mut scenario, unix_s, 30), expected.is_some());
+        scenario.check = LogCheck::from_record(record, 0, 1);
+        restart_without_markers(&mut scenario, unix_s + 1);
+        assert_eq!(scenario.find_lookup(unix_s + 30), Ok(expected));
+    }
+}
+
+#[test]
 fn id_waits_for_a_save_after_a_start_and_once_the_saved_record_is_too_old() {
     let mut scenario = Scenario::start();
     scenario.restart_gateway();
