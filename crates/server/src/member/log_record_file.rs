@@ -319,11 +319,12 @@ mod tests {
                 ],
                 "undated": {
                     "loss": {"restart_id": restart_id, "age": 9, "end_epoch": 1},
-                    "has_unsaved_positions": true, "heard_ms": 3, "has_missed_restarts": false,
+                    "has_unsaved_positions": true, "has_missed_restarts": false,
                 },
                 "clock_dated_ids": {"end_ms": 8, "max_lead_ms": 4},
                 "sibling_wait": {
-                    "restart_ids": [restart_id], "has_unknown_runs": true, "undated_age": 9,
+                    "restart_ids": [restart_id], "has_unknown_runs": true,
+                    "has_outdated_positions": true, "undated_age": 9,
                     "ids": [{"start": 2, "end": 9}], "clock_dated_ids": {"end_ms": 9, "max_lead_ms": 5},
                 },
                 "idle_aggregators": [1],

@@ -265,11 +265,14 @@ impl Continuity {
                 found.has_unsaved_positions |= finding.has_outdated_positions && !has_markers;
                 // Without a record, disks without votes are those of a founding.
                 let is_founding = finding.has_unknown_runs && !restart.shows_votes();
-                if finding.has_ended_runs && !has_markers && !is_founding {
+                if !has_markers
+                    && (finding.has_outdated_positions || (finding.has_ended_runs && !is_founding))
+                {
                     unmarked.push(UnmarkedRestart {
                         id: restart.id,
                         age,
                         has_unknown_runs: finding.has_unknown_runs,
+                        has_outdated_positions: finding.has_outdated_positions,
                     });
                 }
                 (finding.is_settled, self.anchor) = (true, Some(restart.id));

@@ -47,8 +47,6 @@ struct Undated {
     loss: Option<Loss>,
     /// Whether a restart may have lost votes whose positions only the previous process or a sibling has seen.
     has_unsaved_positions: bool,
-    /// The committee's clock when the process that found this last heard a majority of the earlier runs, if it has.
-    heard_ms: Option<u64>,
     /// Whether the history has dropped restarts that this node has never seen.
     has_missed_restarts: bool,
 }
@@ -351,9 +349,6 @@ impl LogCheck {
                 self.loss_aged_at.remove(&acceptor.committee);
             }
             undated.has_unsaved_positions |= found.has_unsaved_positions;
-            if found.has_unsaved_positions {
-                undated.heard_ms = undated.heard_ms.max(heard.map(|(unix_ms, _)| unix_ms));
-            }
             undated.has_missed_restarts |= found.has_missed_restarts;
             for restart in
                 (unmarked.iter()).filter(|restart| self.node_count > 1 || restart.has_unknown_runs)
@@ -487,7 +482,6 @@ impl LogCheck {
         let settled = (undated.loss)
             .and_then(|loss| self.find_serving_sibling(committee, loss.restart_id))
             .cloned();
-        let lead_ms = self.get_max_sibling_lead_ms();
         let Some(log) = self.committees.get_mut(&committee) else {
             return;
         };
@@ -516,12 +510,6 @@ impl LogCheck {
         let mut own_ids = self.own_ids.get_earlier_ids().clone();
         if undated.has_missed_restarts || settled.is_some() {
             own_ids.insert_range(self.own_ids.get_current_ids());
-        }
-        if undated.has_unsaved_positions && settled.is_none() && self.node_count > 1 {
-            own_ids.insert_range(
-                self.own_ids
-                    .compute_sibling_ids(undated.heard_ms, 0, lead_ms),
-            );
         }
         log.suspects.insert_timestamps(Lookup::AnyValue, &own_ids);
     }

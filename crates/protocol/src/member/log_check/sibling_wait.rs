@@ -21,6 +21,9 @@ pub(super) struct UnmarkedRestart {
     pub age: Micros,
     /// Whether this node has never heard the earlier runs, so that it cannot account for its own IDs.
     pub has_unknown_runs: bool,
+    /// Whether a process that has ended may have seen later positions. Its successor may be on an old disk, so
+    /// no sibling's check then clears the IDs.
+    pub has_outdated_positions: bool,
 }
 
 /// The IDs below `end_ms`, which only the wall clocks have dated. They may have been ahead, so a step back lowers it.
@@ -48,6 +51,7 @@ impl ClockDatedIds {
 pub(super) struct SiblingWait {
     restart_ids: Vec<RestartId>,
     has_unknown_runs: bool,
+    has_outdated_positions: bool,
     /// The age of the newest restart, until the next reading of the clock has added its IDs.
     undated_age: Option<Micros>,
     ids: TimestampSet,
@@ -65,6 +69,7 @@ impl SiblingWait {
         // No sibling can list that many.
         self.restart_ids.truncate(MAX_RESTARTS + 1);
         self.has_unknown_runs |= restart.has_unknown_runs;
+        self.has_outdated_positions |= restart.has_outdated_positions;
         self.undated_age = Some(restart.age.min(self.undated_age.unwrap_or(Micros::MAX)));
         self.heard = heard;
     }
@@ -103,6 +108,9 @@ impl LogCheck {
         let Some(log) = self.committees.get_mut(&committee) else {
             return false;
         };
+        if std::mem::take(&mut wait.has_outdated_positions) && self.node_count > 1 {
+            log.suspects.insert_timestamps(Lookup::AnyValue, &wait.ids);
+        }
         if confirmations.is_none() && self.node_count > 1 && awaits_links && is_in_time {
             log.sibling_wait = Some(wait);
             return false;
@@ -128,8 +136,13 @@ impl LogCheck {
         };
         let lead_ms = self.get_max_sibling_lead_ms();
         let ids = match wait.heard {
+            // The restart is in the history of a run that this node has heard only after the others.
+            Some((heard_ms, heard_at)) if heard_at.saturating_add(age) > now => {
+                let earlier_ms = (heard_at.saturating_add(age) - now) / MILLISECOND;
+                (self.own_ids).compute_id_range(heard_ms.saturating_sub(earlier_ms), 0, lead_ms)
+            }
             Some((heard_ms, heard_at)) => {
-                let silence_ms = now.saturating_sub(heard_at.saturating_add(age)) / MILLISECOND;
+                let silence_ms = (now - heard_at - age) / MILLISECOND;
                 (self.own_ids).compute_sibling_ids(Some(heard_ms), silence_ms, lead_ms)
             }
             // No monotonic clock shows for how long the siblings have served without this process.

@@ -566,6 +566,19 @@ fn ids_of_a_connected_sibling_wait_for_its_check_and_become_suspect_without_one(
 }
 
 #[test]
+fn restart_that_a_node_sights_late_makes_no_later_id_suspect() {
+    let mut scenario = start_connected_sibling();
+    scenario.check.remove_sibling(0);
+    scenario.add_restart(3, [Some((2, 10)); 3], true);
+    let mut status = create_status(99, 3, &scenario.history);
+    status.run_age = 10 * SECOND;
+    scenario.check.check_status(get_address(0), &status, 3, 0);
+    scenario.run_clock(NOW_S + 101, 1);
+    assert_eq!(scenario.find_lookup(NOW_S + 91), Ok(Some(Lookup::AnyValue)));
+    assert_eq!(scenario.find_lookup(NOW_S + 92), Ok(None));
+}
+
+#[test]
 fn check_of_a_sibling_brings_its_suspect_ids() {
     let mut scenario = start_connected_sibling();
     restart_without_markers(&mut scenario, NOW_S + 110);
