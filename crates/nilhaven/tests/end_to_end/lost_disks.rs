@@ -73,7 +73,7 @@ pub fn wait_for_cause(cluster: &TestCluster, cause: &str) {
 /// Runs a command against the member. Returns its output, as an error if it fails.
 pub fn run_command(cluster: &TestCluster, arguments: &[&str]) -> Result<String, String> {
     let token = cluster.file.get_api_token(NODES[0]).unwrap();
-    run_command_with_token(cluster, &token, arguments)
+    run_command_with_token(cluster, token, arguments)
 }
 
 fn run_command_with_token(

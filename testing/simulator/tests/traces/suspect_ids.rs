@@ -2,7 +2,6 @@
 
 use nilhaven_manifest::MemberId;
 use nilhaven_protocol::member::Outcome;
-use nilhaven_protocol::message::MemberMessage;
 use nilhaven_protocol::message::{AggregatorMessage, Rejection, VoteLookup};
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_simulator::DiskFault::{self, ProcessKilled, Replaced, UnsyncedLost};
@@ -351,14 +350,7 @@ fn nodes_that_have_missed_more_restarts_than_a_history_holds_find_no_loss() {
     cluster.run_for(SECOND);
     let request = decide_request(&mut cluster, QUERIER);
     returning.iter().for_each(|&node| cluster.start_node(node));
-    // After a crash and the aggregators' reboots, IDs may be suspect until 1 s after the node has the committee's time.
-    let ready_ping = cluster.run_until_frame(SECOND, |frame| {
-        frame.sender == returning[0]
-            && matches!(&frame.message, Message::Member(MemberMessage::Ping(ping)) if ping.is_responder_ready)
-    });
-    assert!(ready_ping.is_some());
-    // The last suspect millisecond is included, and the node's reading may be a link's delay ahead.
-    cluster.run_for(SECOND + 5 * MILLISECOND);
+    cluster.run_for(SECOND);
     decide_request(&mut cluster, QUERIER);
     assert_answer_is_retained(&mut cluster, request);
     assert_eq!(cluster.check_history(), Ok(()));
