@@ -180,7 +180,7 @@ impl NodeBackend for Node {
         let (state, now) = (self.driver.lock_node(), read_clocks());
         let has_fence_lease = self.store.check_fence() != Err(FenceError::NoLease);
         (state.reaches_any_committee(now) && has_fence_lease
-            || state.has_working_sibling(now.monotonic))
+            || state.has_working_sibling(now.monotonic) && self.store.knows_earlier_revocations())
             && !state.is_draining()
             && !state.refuses_all_new_queries(now)
             && self.store.has_confirmed_api_tokens()
@@ -298,7 +298,8 @@ impl MemberBackend for Node {
     fn knows_revocations(&self) -> bool {
         // A node without aggregators can only forward, and is not replaced if its siblings serve.
         self.store.check_fence() != Err(FenceError::NoLease)
-            || (self.driver.lock_node()).has_working_sibling(read_monotonic())
+            || self.store.knows_earlier_revocations()
+                && (self.driver.lock_node()).has_working_sibling(read_monotonic())
     }
 
     fn refuse_unconfirmed_query(&self) -> Option<QueryOutcome> {

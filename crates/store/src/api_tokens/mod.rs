@@ -26,10 +26,13 @@ use crate::writer::commit_operation;
 /// How long a request with an unknown token waits to learn whether another node just created it.
 const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Waits for the first read of the fence, unless the marker shows that the disk has been intact since an earlier one.
-/// The whole group may be on disks from before a revocation, so its leader's table does not suffice.
+/// See [`Store::knows_earlier_revocations`].
+fn knows_earlier_revocations(node: &Node) -> bool {
+    node.history.fence.has_been_read() || node.directory.attestor.has_verified_history()
+}
+
 async fn wait_for_earlier_revocations(node: Arc<Node>) -> Result<(), Unavailability> {
-    if node.directory.attestor.has_verified_history() {
+    if knows_earlier_revocations(&node) {
         return Ok(());
     }
     let first_read = node.history.fence.wait_for_first_read();
@@ -98,6 +101,12 @@ impl Store {
         };
         let is_valid = is_valid(record).ok_or(Unavailability::UncertainTokenExpiry)?;
         Ok(is_valid.then_some(record.holder))
+    }
+
+    /// Returns whether this process has read the fence, or its marker shows that the disk has been intact since an earlier
+    /// read. Otherwise the whole group may be on disks from before a revocation, so the leader's table does not suffice.
+    pub fn knows_earlier_revocations(&self) -> bool {
+        knows_earlier_revocations(&self.inner.node)
     }
 
     /// Returns whether [`Self::find_caller`] can answer with [`TokenFreshness::Confirmed`].

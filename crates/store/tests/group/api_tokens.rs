@@ -455,9 +455,11 @@ async fn older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence() {
     .await;
     let caller = store.find_caller(credential, Current).await;
     assert!(caller.is_err(), "the revoked token is accepted");
+    assert!(!store.knows_earlier_revocations());
 
     store.set_fence_tags(fence.list_tags());
     store.record_fence_read(|| Duration::ZERO);
+    assert!(store.knows_earlier_revocations());
     assert_eq!(store.find_caller(credential, Current).await, Ok(None));
     let caller = store.find_caller(Credential::Config, Current).await;
     assert!(matches!(caller, Ok(Some(_))), "{caller:?}");
