@@ -1,6 +1,6 @@
 # Reports of a covered member do not expire
 
-This describes 0.5.0. Reports now expire at midnight under a cover; see [levels-by-day.md](../design/levels-by-day.md). Two prototypes for other times were not kept: one there, and [switches](../design/expiry-switches.md).
+This describes 0.5.0. Reports now expire at midnight under a cover; see [levels-by-day.md](../design/levels-by-day.md). Two prototypes for other times were not kept: one there, and [switches](../design/expiry-switches.md). [A lower bound and an exact design](../design/exact-expiry-under-a-cover.md) are on paper.
 
 **Found by** a review of the manual's limits.
 

@@ -12,6 +12,15 @@ The rules for Caixa, LEIs, lower-case masks and ambiguous model codes were [undo
 
 **Rejected.** Converting Caixa's forms: one without its operation code cannot be converted. Rejecting every CPF that is also a mobile number as a Pix key: that is about 7% of all CPFs.
 
+**What is left to try,** on paper:
+
+| value | option | why it was not built |
+|---|---|---|
+| Caixa | Normalization version 4 converts the form with an operation code. | It is the only fix that keeps saved reports matched. Every store scans its reports at the upgrade, [without counting meanwhile](../design/one-canonical-form.md), and the form without the code still misses. |
+| Caixa | Reject the other forms only in new reports. | Queries in those forms stay `clear`, and two members that both use one would no longer match. |
+| Caixa | Run the query, and turn only its `clear` into an error. | A payment to any unreported account in that form would get no verdict. A warning beside the verdict needs a new field in the API and the clients. |
+| LEI | Map 00, 01 and 99 to 97, 98 and 02. | It needs version 4 too. A registry issues one pair for each prefix, so the other is a wrong value that passes the checksum, like 1 in 97 of all errors in two digits. |
+
 **Cost.** `--device-pattern` no longer admits the name of a product or a browser. A national phone number without a trunk prefix needs one more match against the metadata.
 
 **Tests.** `crates/identifier/tests/second_forms.rs`, `a_pix_key_that_its_row_calls_a_phone_number_is_no_cpf`.

@@ -69,23 +69,22 @@ check at the opening usually wins that race. And nodes that crash with the aggre
 
 ## Limits
 
-Each names two histories with the same inputs, which need different answers. That holds for the present design, and three rows have a fix at a cost, which the list below names.
+Each names two histories with the same inputs, which need different answers. That holds for the present design, and one row has a fix at a cost, which the list below names.
 
 | limit | the other history |
 |---|---|
 | Replaced machines still run as a majority, and a gateway reaches only them, and no sibling that has heard their replacements. | A partition from the minority and from the siblings, in which it must answer. Asking siblings first would stop a member with two nodes down. |
-| The member has lost its records, and no two running members remember a vote that the restored disks lack. | A power cut, or with empty disks a founding, both of which must serve. |
+| The member has lost its records, the aggregators' disks have no vote or the ID was over 1 s ahead of the restart, and no two running members remember a lost vote. | A founding, or a power cut after which that ID is new. Both must serve. |
 | Every machine returns to one earlier state, and all clocks return to that time. | A power cut at that time, after which the ID is new. |
 | All member nodes crash within 2 s of an answer, and the disks return to a state in which a minority holds another, unchosen value for that ID. | That value was chosen, and one of its voters has lost its disk in the power cut. The fault model requires its answer. |
-| The only node that has seen the lost votes is down, and its siblings do not know the ID's range: they were down or cut off for over 30 s, they never heard of its lead, or their clocks are behind. | That node was idle. |
+| The only node that has seen the lost votes is down, and its siblings do not know the ID's range: they never heard of its lead, or their clocks are behind or step back. | That node was idle. |
 | After a loss, a node refuses IDs until the latest time at which it has started, and during every period that wrong clocks have shown. | Those clocks were right, and the present ones are behind. |
 
 The independent tester of the answers, a model, reviewed these arguments, and found two second answers that fitted no row. [Both are fixed](../bugs/crash-forgets-last-answer.md#what-the-first-fix-left). These remain:
 
-- Lost records with *old* disks have a fix left to try. A node without a record that sees a restart without markers, in a log with votes, could look up all earlier IDs, as a crashed node does.
-  Undecided IDs would get 410, and new ones would be refused for up to 61 s.
+- Lost records with *old* disks, and a sibling that was down for long, were [fixed later](../bugs/silent-sibling-answers-again.md) for IDs within the lead that the node knows.
 - The unchosen value is rejected for its cost, and not impossible. A sync of the answer's position before each response, at the gateway or in a sibling's memory, separates the two histories.
-- The sibling that is down has a fix left to try: make every ID until 61 s after the restart suspect. A member with one node down would then refuse for a minute after each power cut, and clocks that boot far ahead would stop it for as long.
+- An unknown lead could be taken as 60 s. A member with one node down would then refuse for a minute after each power cut, so that was not built.
 
 ## Checks
 

@@ -37,9 +37,9 @@ Store:
 
 Queries and time:
 
-- A process never lowers its lead, so one ID far ahead prolongs the refusals after a later power cut. A 410 for a suspect ID blames the retention period.
-- Provisional times never expire at an aggregator. A purge could be refused until the time has been confirmed once.
-- A node on old disks that reaches only its siblings may forward the queries of a revoked token.
+- Provisional times never expire at an aggregator. By reading, they count only while it knows no observed time, and can then only put a first start in doubt. Their expiry would let a later jump of all clocks pass.
+- A purge could be refused until the time has been confirmed once. That would be a new safeguard against a [founding with wrong clocks](../bugs/clocks-ahead-at-first-start.md), and was not built.
+- Three other leads [were](../bugs/lead-never-falls.md) [fixed](../bugs/revoked-token-on-isolated-old-disks.md).
 - Holders may recognize a returning disputer by when its votes are requested.
 
 Set-up: an interrupted `org rotate-ca` or `org retire-ca` cannot be repeated.

@@ -464,3 +464,26 @@ async fn older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence() {
     let caller = store.find_caller(Credential::Config, Current).await;
     assert!(matches!(caller, Ok(Some(_))), "{caller:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the revoked token is accepted")]
+async fn known_issue_a_replaced_node_that_still_runs_accepts_a_token_that_was_revoked_since() {
+    let (replaced, replacement) = (Group::start(1).await, Group::start(1).await);
+    let secret = create_token(&replaced, "operator").await;
+    let store = replaced.get_store(0);
+    let table = store.read_api_tokens().await.unwrap();
+    store.enable_fence([0; 32]);
+    store.record_fence_read(|| Duration::ZERO);
+    let restored = replacement.get_store(0).restore_api_tokens(table).await;
+    restored.unwrap();
+    revoke_token(&replacement, "operator").await;
+    wait_until("the lease of the fence ends", || {
+        store.check_fence().is_err()
+    })
+    .await;
+    let caller = store.find_caller(to_credential(&secret), Current).await;
+    assert!(
+        !matches!(caller, Ok(Some(_))),
+        "the revoked token is accepted"
+    );
+}

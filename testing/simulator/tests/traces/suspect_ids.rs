@@ -100,6 +100,27 @@ fn one_attested_reboot_expires_no_id_of_member_nodes_that_restarted_meanwhile() 
 }
 
 #[test]
+#[should_panic(expected = "an unused ID has expired")]
+fn known_issue_one_attested_reboot_expires_the_ids_of_a_member_node_that_is_down() {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    cluster.kill_node(A[0]);
+    cluster.run_for(4 * SECOND);
+    let unused_request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    cluster.kill_node(cluster.list_member_nodes(QUERIER)[1]);
+    cluster.kill_node(A[1]);
+    cluster.start_node(A[0]);
+    cluster.run_for(4 * SECOND);
+    assert!(cluster.attest_disk(A[0]));
+    cluster.run_for(4 * SECOND);
+    let outcome = run_request(&mut cluster, unused_request);
+    assert!(
+        outcome != Outcome::Rejected(Rejection::Expired),
+        "an unused ID has expired"
+    );
+}
+
+#[test]
 fn sibling_gives_no_second_answer_while_the_node_that_knows_is_paused_or_cut_off() {
     for is_paused in [false, true] {
         let mut cluster = start_system(1);
