@@ -1,0 +1,76 @@
+# Where a query's time goes at full size
+
+**Question.** With 40 members, 2 billion identifiers and 17,000 queries/s on separate machines, who owns each millisecond above the limit, and what do the machines do meanwhile?
+Which limit comes first at higher rates, with a hot identifier, and when an aggregator fails? The nodes need over 400 GB of memory, so one machine cannot tell.
+
+## Method
+
+69 virtual EPYC machines with 308 cores, at the sites of [scale-runs.md](scale-runs.md): five aggregators of 8 cores, 63 member machines with one or two nodes each (4 cores, or 8 for the largest member), and a collector.
+Each member's load generator ran on one of its machines. The workload is steady.toml with all members up and the seed 5101, for 10 to 25 s.
+**Of the 2 billion identifiers, 5 million are real, and the rest are filler tokens** that are indexed and published but never queried. The largest member has 330 million, and the nodes took 400 GB of memory.
+
+The [hop trace](../patches/hop-trace/README.md) followed one query in 32. Each machine recorded `/proc/stat`, its threads' run times and its packets every 2 s.
+
+**The limit is 98 ms, and 112 ms at p99.** It comes from 40,000 draws of a query with the configured round trips and scoring delays, no stall, no queue and no CPU time: the third nearest OPRF server,
+the best coordinator, the slowest of 40 members and the third share. At 17,000/s the nodes need 24 of the 304 cores, so CPU time sets no limit.
+
+## Before the changes
+
+A release build of a12e03c9 with the trace. No run had a violation. **The median query took 162 ms, and 77% got a verdict in time,** of which 69% were complete.
+
+| ms of a traced verdict | limit | typical query | slowest 1% from | median gateway | 90% of the gateways | last gateway |
+|---|---|---|---|---|---|---|
+| evaluation, hops 1 and 2 | 25 | 37 | 72 | 39 | 46 | 53 |
+| collection, hops 3 to 5 | 49 | 79 | 109 | 79 | 84 | 89 |
+| opening, hops 6 and 7 | 23 | 40 | 71 | 41 | 45 | 51 |
+| all | 98 | 160 | 196 | 160 | 168 | 173 |
+
+The long tail over the 120 gateways' means is only 5 ms, because the cut-off trades time for members, and admission refuses the rest. The tail shows as lost and incomplete verdicts instead.
+
+| owner of the time on the critical path, ms | typical query | slowest 1% |
+|---|---|---|
+| the links' least delays | 77 | 79 |
+| the scoring delay of the last member | 6 | 6 |
+| **between a frame's earliest arrival and its decoding:** network queues, stolen time, wake intervals | **53** | **71** |
+| of that, in hops 1 to 7 | 8, 10, 4, 10, 7, 6, 8 | 13, 12, 8, 9, 10, 8, 10 |
+| a late member: the send order, hedges, covers and the cut-off | 7 | 16 |
+| frame intervals | 7 | 6 |
+| the batch interval, and ticks | 4 | 4 |
+| computing, with every handover between threads | 4 | 7 |
+| the sync | 2 | 3 |
+
+The links and the scoring add up to less than the limit, because the last reply is usually a delayed one, and not the farthest. The trace splits a link's time by the least difference of two machines' clocks, so a drift moves a few milliseconds between the first and third rows.
+
+| % of a machine's time | user | kernel | disk | stolen | idle | busiest thread of a node | network thread | packets sent a second |
+|---|---|---|---|---|---|---|---|---|
+| median aggregator | 14 | 24 | 1 | 21 | 40 | 48 | **73** | 19,100 |
+| highest of each column | 18 | 27 | 2 | 50 | 45 | 53 | **84** | 22,500 |
+| median member machine | 6 | 13 | 0 | 9 | 72 | 15 | 23 | 1,900 |
+| 90th percentile of each column | 8 | 16 | 0 | 52 | 84 | 22 | 30 | 2,900 |
+
+**The machines mostly wait for frames, and the one busy resource is the thread of each aggregator's virtual network.** Its load hardly depends on the query rate: the median aggregator sent 15,800 packets a second at 12,000 queries/s, and 18,800 at 50,000.
+
+**The last were slower machines.** The three members that lost the most queries, 48% of all losses, each had a machine with 42 to 60% stolen. The three gateways with the longest evaluations had 53 or 54%.
+Aggregator a1 had 50% stolen, and frames waited 19 ms for it in hop 1, against 7.5 ms at the median aggregator. It coordinated 0.5% of the queries, but was still the last OPRF server of 6%.
+78% of the lost queries were refused as `overloaded`, 11% timed out, and 10% got their verdict late.
+
+### At the limits
+
+In the order of the runs. Stolen time is the percentage of the median and the worst aggregator.
+
+| queries/s | situation | stolen | verdicts | complete | p50, ms | late, % | refused as `overloaded`, % |
+|---|---|---|---|---|---|---|---|
+| 17,000 | the first publication of the tables still runs | 14, 45 | .944 | .76 | 161 | 2.0 | 2 |
+| 17,000 | the same, with three members not yet covered | 24, 50 | .729 | .67 | 158 | 1.5 | 23 |
+| 17,000 | all covered, after 6 minutes | 32, 46 | .638 | .63 | 160 | 3.0 | 30 |
+| 17,000 | traced, as above | 21, 50 | .766 | .69 | 162 | 3.2 | 18 |
+| 12,000 | | 20, 47 | .986 | .93 | 147 | 0.6 | 0 |
+| 17,000 | | 22, 36 | .867 | .77 | 159 | 2.3 | 10 |
+| 50,000 | | 28, 48 | .413 | .42 | | 1.9 | 53 |
+| 32,000 | 20,000 of them on one identifier | 19, 47 | .913 | .89 | 142 | 1.1 | 6 |
+| 17,000 | a0 pauses for 1 s, loses power, and starts again 4 s later | 25, 47 | .749 | .66 | 163 | 1.8 | 15 |
+
+- A hot identifier is easy, because gateways cache its token.
+- The failure raised the losses from 900 a second to 7,400, and they stayed there until the run ended, 8 s after the restart. a0 was one of the two aggregators with little stolen time.
+- A report's acknowledgement took 1.3 to 1.5 s at p99 in the first four runs. That was not examined.
+- One run gave no result, because my script let the generators connect to the previous run's collector.
