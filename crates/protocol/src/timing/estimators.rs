@@ -47,12 +47,15 @@ impl<const WINDOW: Micros, T: Copy + Ord> WindowedMinimum<WINDOW, T> {
 /// A round trip without queues.
 pub(crate) type RoundTrip = WindowedMinimum<BASELINE_WINDOW>;
 
+/// The least of the samples that a [`StandingDelay`] counts as recent.
+pub(crate) type RecentMinimum = WindowedMinimum<STANDING_WINDOW>;
+
 /// The delay that every recent sample has had, as in CoDel, less the least of a much longer time. A queue
 /// that never drains shows in it. A pause, a slow minority and a lasting change of the baseline do not.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StandingDelay {
     baseline: WindowedMinimum<BASELINE_WINDOW>,
-    recent: WindowedMinimum<STANDING_WINDOW>,
+    recent: RecentMinimum,
     sampled_at: Micros,
 }
 

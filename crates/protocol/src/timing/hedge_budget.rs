@@ -46,6 +46,11 @@ impl HedgeBudget {
         self.bucket.refill(now);
     }
 
+    /// Returns whether a batch may send spare requests, which leave a reserve for the hedges of late members.
+    pub fn has_surplus(&self) -> bool {
+        self.has_idle_links && self.bucket.get_balance() > MIN_BURST_BYTES / 2.0
+    }
+
     /// Returns whether a request may be sent, which with its reply takes `byte_count` bytes.
     pub fn add_request(&mut self, byte_count: usize, is_speculative: bool) -> bool {
         if !is_speculative {
@@ -84,6 +89,17 @@ mod tests {
         assert_eq!(count_covers(40, 5_000_000), 5);
         assert_eq!(count_covers(400, 5_000_000), 30);
         assert_eq!(count_covers(400, 0), 5);
+    }
+
+    #[test]
+    fn spare_requests_need_idle_links_and_leave_half_of_a_burst() {
+        let mut budget = HedgeBudget::default();
+        assert!(!budget.has_surplus());
+        budget.has_idle_links = true;
+        assert!(budget.has_surplus());
+        assert!(budget.add_request(500_000, true));
+        assert!(!budget.has_surplus());
+        assert!(budget.add_request(1_000, true));
     }
 
     #[test]

@@ -108,12 +108,19 @@ pub(super) struct CoverProgress {
     /// The table holders, then the key holders.
     groups: [HolderGroup; 2],
     pub decoded: Vec<DecodedValues>,
+    /// The least that any holder is asked for. With [`Part::Words`], either of two holders suffices at the cut-off.
+    min_part: Part,
     has_started_decoding: bool,
     has_reported_mismatch: bool,
 }
 
 impl CoverProgress {
-    pub fn new(consortium: &Consortium, owner_index: usize, plan: &OwnerCover) -> Self {
+    pub fn new(
+        consortium: &Consortium,
+        owner_index: usize,
+        plan: &OwnerCover,
+        min_part: Part,
+    ) -> Self {
         let members = &consortium.manifest.members;
         let create_holder = |&member_index: &usize| {
             let &(member, nodes) = plan
@@ -140,6 +147,7 @@ impl CoverProgress {
                 vote_count: 0,
             }),
             decoded: Vec::new(),
+            min_part,
             has_started_decoding: false,
             has_reported_mismatch: false,
         }
@@ -196,6 +204,7 @@ impl CoverProgress {
             while let Some(part) =
                 group.get_needed_part(|holder| get_timeliness(holder) == Timeliness::OnTime)
             {
+                let part = part.max(self.min_part);
                 let is_replacement = group
                     .holders
                     .iter()
@@ -223,6 +232,7 @@ impl CoverProgress {
                         let rank = (
                             is_repeat,
                             timeliness,
+                            responders.is_silent(holder.member, now),
                             responders.get_round_trip(holder.member, now),
                         );
                         (timeliness == Timeliness::OnTime

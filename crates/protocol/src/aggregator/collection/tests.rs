@@ -191,7 +191,6 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
     collection.poll(&mut Context {
         responders: &mut responders,
         hedge_budget: &mut HedgeBudget::default(),
-        member_round_trip: 0,
         cover_plan: &CoverPlan {
             owners: cover
                 .map(|cover| (MemberId(0), cover))

@@ -97,7 +97,10 @@ mod tests {
         for member_index in 0..4 {
             timers.set_deadline(
                 member_index,
-                Deadline::after_timeout(10).min(Deadline::at(50)),
+                Deadline {
+                    expected_at: 10,
+                    fixed_at: 50,
+                },
             );
         }
         timers.set_deadline(0, Deadline::NEVER);

@@ -31,7 +31,7 @@ impl Coordinator {
             for node in list_nodes(self.responders.get_linked(member, time)) {
                 let responders = &mut self.responders;
                 if (responders.select_node(member, 1 << node, manifest.version, time)).is_some() {
-                    responders.start_request(member, node, batch_id, time);
+                    responders.start_request(member, node, batch_id, None, time);
                     receivers.push(NodeId::Member { member, node });
                 }
             }

@@ -74,9 +74,9 @@ mod tests {
     fn a_stall_is_reported_while_it_is_new_and_affects_every_node() {
         let mut responders = create_responders();
         let overdue_at = 1 + ROUND_TRIP + 2 * MIN_MARGIN;
-        responders.start_request(MEMBER, 0, 7, 1);
+        responders.start_request(MEMBER, 0, 7, None, 1);
         assert_eq!(responders.list_new_stalls(overdue_at), []);
-        responders.start_request(MEMBER, 1, 7, 1);
+        responders.start_request(MEMBER, 1, 7, None, 1);
         assert_eq!(responders.list_new_stalls(overdue_at - 1), []);
         assert_eq!(responders.list_new_stalls(overdue_at), [MEMBER]);
         assert_eq!(responders.list_new_stalls(overdue_at + STALL_TIMEOUT), []);
@@ -86,9 +86,9 @@ mod tests {
     fn a_member_whose_last_answer_was_as_late_is_not_reported() {
         let mut responders = create_responders();
         let response_time = ROUND_TRIP + 4 * MIN_MARGIN;
-        responders.start_request(MEMBER, 0, 7, 1);
-        responders.handle_response(MEMBER, 0, 7, response_time);
-        (0..2).for_each(|node| responders.start_request(MEMBER, node, 8, response_time));
+        responders.start_request(MEMBER, 0, 7, None, 1);
+        responders.handle_response(MEMBER, 0, 7, None, response_time);
+        (0..2).for_each(|node| responders.start_request(MEMBER, node, 8, None, response_time));
         assert_eq!(responders.list_new_stalls(2 * response_time), []);
     }
 

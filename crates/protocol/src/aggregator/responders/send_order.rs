@@ -23,6 +23,8 @@ pub(super) struct SendRank {
     rank: Micros,
     /// The longest delay with which it still answers before the farthest members.
     max_delay: Micros,
+    /// Whether it is in the farthest quarter of the members.
+    pub is_far: bool,
 }
 
 impl Responders {
@@ -34,10 +36,12 @@ impl Responders {
     ) {
         let mut round_trips = Vec::from_iter(round_trips);
         round_trips.sort_unstable_by_key(|&(round_trip, member)| (Reverse(round_trip), member));
+        let far_count = round_trips.len() / 4;
         for (index, (round_trip, member)) in round_trips.into_iter().enumerate() {
             self.members.entry(member).or_default().send_rank = SendRank {
                 rank: (index + 1).saturating_sub(SMALL_CONSORTIUM_SIZE) as Micros,
                 max_delay: longest_round_trip.saturating_sub(round_trip),
+                is_far: index < far_count,
             };
         }
     }
@@ -46,7 +50,9 @@ impl Responders {
     pub fn get_send_delay(&self, member: MemberId, byte_count: usize) -> Micros {
         let frame_time = FRAME_TIME + (byte_count / BYTES_PER_MICROSECOND) as Micros;
         self.members.get(&member).map_or(0, |replicas| {
-            let SendRank { rank, max_delay } = replicas.send_rank;
+            let SendRank {
+                rank, max_delay, ..
+            } = replicas.send_rank;
             // Several requests share a step.
             (rank * frame_time).min(max_delay) / MILLISECOND * MILLISECOND
         })
