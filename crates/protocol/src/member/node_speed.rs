@@ -19,7 +19,9 @@ pub(super) struct NodeSpeed {
     pub quorum_round_trip: Option<Micros>,
     /// See [`SiblingStatus::timer_wait`].
     pub timer_wait: Micros,
-    /// When those two were last set.
+    /// See [`SiblingStatus::is_saturated`].
+    pub is_saturated: bool,
+    /// When the status was last set.
     pub updated_at: Micros,
     /// From the local node, without queues.
     link_round_trip: Micros,
@@ -36,8 +38,10 @@ impl NodeSpeed {
     fn is_slower(&self, other: &Self, tolerance: Micros) -> bool {
         // Where every node waits, the estimates differ by chance.
         let tolerance = tolerance + WAIT_WEIGHT * other.timer_wait;
-        // An older status would not show a delay that has just begun at every node.
-        (other.updated_at >= self.updated_at || self.has_slower_links(other))
+        // An older status would not show a delay that has just begun at every node. A saturated node
+        // waits less only while it has less work.
+        let is_comparable = other.updated_at >= self.updated_at && !other.is_saturated;
+        (is_comparable || self.has_slower_links(other))
             && (self.get_query_time().zip(other.get_query_time()))
                 .is_some_and(|(own, other)| own > other + tolerance)
     }
@@ -57,7 +61,7 @@ impl NodeSpeed {
     pub fn observe_status(&mut self, status: &SiblingStatus, clock: &SiblingClock, now: Micros) {
         self.updated_at = now;
         self.quorum_round_trip = status.quorum_round_trip.map(Micros::from);
-        self.timer_wait = status.timer_wait.into();
+        (self.timer_wait, self.is_saturated) = (status.timer_wait.into(), status.is_saturated);
         let differences = clock.get_difference().zip(status.clock_difference);
         let round_trip =
             differences.map_or(0, |(inbound, outbound)| inbound.wrapping_add(outbound));

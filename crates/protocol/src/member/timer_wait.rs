@@ -4,14 +4,12 @@
 //! set before the pause does (journal/design/uplink-selection.md).
 
 use crate::time::Micros;
-use crate::timing::{MAX_MARGIN, MAX_SLACK, PING_INTERVAL};
+use crate::timing::{MAX_SLACK, PING_INTERVAL};
 
 /// The time between two samples of a node with queries or batches. An idle node takes one with each ping.
 const SAMPLE_INTERVAL: Micros = MAX_SLACK;
 /// The inverse of a new sample's weight.
 const SMOOTHING_FACTOR: Micros = 32;
-/// The most samples that one pause gives.
-const MAX_SAMPLES_PER_PAUSE: usize = 4;
 
 /// The mean time from an arbitrary moment until the node takes a step.
 pub(super) struct TimerWait {
@@ -42,13 +40,11 @@ impl TimerWait {
 
     /// Takes a step at `now`. A wait of up to `wake_interval` is intended, and counts as none.
     pub fn observe_step(&mut self, wake_interval: Micros, next_ping_at: Micros, now: Micros) {
-        if let Some(lateness) = now.checked_sub(self.due_at) {
-            let due_times = (self.due_at..=now).step_by(SAMPLE_INTERVAL as usize);
-            for wait in due_times.take(MAX_SAMPLES_PER_PAUSE).map(|time| now - time) {
-                let sample = wait.min(MAX_MARGIN) * Micros::from(wait > wake_interval);
-                self.mean = ((SMOOTHING_FACTOR - 1) * self.mean + sample) / SMOOTHING_FACTOR;
-            }
-            self.due_at = now + SAMPLE_INTERVAL - lateness % SAMPLE_INTERVAL;
+        if let Some(wait) = now.checked_sub(self.due_at) {
+            // One long pause is no lasting slowness, so it gives one sample, which is limited.
+            let sample = wait.min(SAMPLE_INTERVAL) * Micros::from(wait > wake_interval);
+            self.mean = ((SMOOTHING_FACTOR - 1) * self.mean + sample) / SMOOTHING_FACTOR;
+            self.due_at = now + SAMPLE_INTERVAL - wait % SAMPLE_INTERVAL;
         }
         if now >= self.active_until {
             self.due_at = next_ping_at;
@@ -83,6 +79,14 @@ mod tests {
         // 12 ms of every 23, of which half remains.
         let mean = measure_mean(12 * MILLISECOND, 23 * MILLISECOND);
         assert!((2_900..3_800).contains(&mean), "mean = {mean}");
+    }
+
+    #[test]
+    fn one_long_pause_adds_under_a_millisecond() {
+        let mut wait = TimerWait::new();
+        wait.observe_work(0);
+        wait.observe_step(0, SECOND, 300 * MILLISECOND);
+        assert!((1..MILLISECOND).contains(&wait.get_mean()));
     }
 
     #[test]

@@ -48,6 +48,8 @@ pub struct SiblingStatus {
     pub quorum_round_trip: Option<u32>,
     /// The mean time by which the sender's timers have recently been late, in microseconds.
     pub timer_wait: u32,
+    /// Whether the sender's machine has no CPU time left for another node's work.
+    pub is_saturated: bool,
 }
 
 /// What a member node knows of one committee's decision log.

@@ -161,6 +161,12 @@ impl Pacing {
         self.get_contention_growth() > self.get_base_interval() / 4
     }
 
+    /// Returns whether the node's cores are so busy that any further work would wait for them.
+    pub fn has_saturated_cores(&self) -> bool {
+        self.waits.core >= SCARCE_CORE_WAITS[0]
+            || self.waits.contention_percent >= SCARCE_CONTENTION_PERCENTS[1]
+    }
+
     /// Returns whether cores are so scarce that optional work would soon cause a queue.
     pub fn lacks_idle_cores(&self) -> bool {
         self.has_contended_cores() || self.get_wait_growth() > self.get_base_interval() / 2

@@ -308,6 +308,7 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
             clock_difference: Some(-300),
             quorum_round_trip: Some(25_000),
             timer_wait: 900,
+            is_saturated: true,
         }),
         SiblingMessage::Logs(vec![SiblingLog {
             committee: 1,

@@ -30,7 +30,7 @@ fn create_siblings(contention_percent: u64) -> Siblings {
     siblings
 }
 
-/// Gives the three nodes equal links and `timer_waits`. Returns the sibling that then gets node 1's queries.
+/// Gives the three nodes equal links, equally busy cores and `timer_waits`. Returns the sibling that then gets node 1's queries.
 fn exchange_statuses(siblings: &mut Siblings, timer_waits: [u32; 3], now: Micros) -> Option<u8> {
     siblings.set_local_speed(Some(ROUND_TRIP), timer_waits[1].into(), now);
     for node in [0, 2] {
@@ -38,6 +38,7 @@ fn exchange_statuses(siblings: &mut Siblings, timer_waits: [u32; 3], now: Micros
             sent_at: now,
             clock_difference: Some(0),
             quorum_round_trip: Some(ROUND_TRIP as u32),
+            is_saturated: siblings.local_speed.is_saturated,
             timer_wait: timer_waits[usize::from(node)],
         };
         siblings.handle_status(get_node(node), &status, now);
@@ -113,6 +114,14 @@ fn a_delay_that_begins_at_every_node_does_not_move_the_role() {
 }
 
 #[test]
+fn the_role_does_not_move_to_a_node_whose_cores_are_saturated() {
+    for (contention_percent, expected) in [(70, None), (90, Some(0))] {
+        let mut siblings = create_siblings(contention_percent);
+        assert_eq!(exchange_statuses(&mut siblings, [3_500, 0, 0], 1), expected);
+    }
+}
+
+#[test]
 fn a_busy_node_passes_on_its_queries_if_it_is_slow_but_not_flooded() {
     for (rate, timer_wait, expected) in [
         (2_000, 0, None),
@@ -137,6 +146,7 @@ fn a_slow_link_to_a_sibling_counts_against_it_and_shortens_its_deadline() {
         clock_difference: Some(5_010_000),
         quorum_round_trip: Some(ROUND_TRIP as u32),
         timer_wait: 0,
+        is_saturated: false,
     };
     siblings.handle_status(UPLINK, &status, 10 * MILLISECOND);
     siblings.set_local_speed(Some(ROUND_TRIP), 0, 10 * MILLISECOND);
