@@ -20,10 +20,14 @@ spare time, and by the other's wait once more. It then ranks last for 10 s. The 
 **A wrong guess.** The first version compared the newest statuses. When an overload began at all nodes, the first to report it looked slow beside its siblings' statuses from before.
 Roles moved everywhere, and twice the capacity of four simulated cores left 1,702 to 3,614 verdicts in four seeds, against 3,903 to 4,413. A wait now counts only against a status that is at least as new: 3,906 to 4,395.
 
+**A second one.** A long pause first gave up to four samples of 50 ms. At 70,000 queries/s on real processes, single stalls and the uplink node's own load then marked nodes as slow 198 times in one run, and
+half of the forwarded queries left node 0. That run gave 46,900 verdicts/s, and one without any marks 52,700. A pause now gives one sample of at most 25 ms, and no work moves to a node whose
+cores are saturated. That left 21 marks. Its rate, 39,800, shows nothing either way: the build had other changes, and such runs vary as much.
+
 ## The deadline of a forwarded query
 
 The uplink node gave a query the whole deadline from when it read it. Its own pause therefore moved the cut-off past the forwarder's deadline, and the forwarder
 refused 10 ms early on contended cores. With pausing aggregators, forwarders timed out on 1,497 queries in one run, while the serving nodes lost only 1,014 of all queries.
 Statuses now give each node its siblings' clocks, and a query carries its deadline. Two special margins went.
 
-The silence after which a sibling takes its queries back now grows with the uplink node's measured wait, from 30 to 60 ms, and no longer with the contention.
+The silence after which a sibling takes its queries back now grows with the measured wait of either node, from 30 to 60 ms, and no longer with the contention.

@@ -62,10 +62,10 @@ fn a_silent_uplink_node_is_used_again_sooner_on_contended_cores() {
 }
 
 #[test]
-fn an_uplink_node_that_often_pauses_may_be_silent_for_longer() {
-    for (timer_wait, silence_ms) in [(0, 30), (1_000, 54), (4_000, 60)] {
+fn an_uplink_node_may_be_silent_for_longer_if_either_node_often_pauses() {
+    for (timer_waits, silence_ms) in [([0; 3], 30), ([1_000, 0, 0], 54), ([0, 4_000, 0], 60)] {
         let mut siblings = create_siblings(0);
-        exchange_statuses(&mut siblings, [timer_wait; 3], 0);
+        exchange_statuses(&mut siblings, timer_waits, 0);
         siblings.start_forwarded_query(UPLINK, SECOND, 0);
         let failed_at = silence_ms * MILLISECOND;
         assert_eq!(siblings.take_failed_sibling(failed_at - 1), None);
