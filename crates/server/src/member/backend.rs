@@ -143,7 +143,7 @@ impl NodeBackend for Node {
         let awaits_report_age = self.store.awaits_report_age();
         if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {
             reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
-        } else if self.store.get_status().awaits_first_sweep {
+        } else if self.store.awaits_first_sweep() {
             reasons.push("the scoring service has not finished its first sweep".to_owned());
         } else if awaits_report_age {
             // Like an approval, the sweep must not keep the load balancer's reports away.

@@ -37,6 +37,13 @@ impl Store {
         }
     }
 
+    /// Returns [`crate::StoreStatus::awaits_first_sweep`], without computing the rest of the status.
+    pub fn awaits_first_sweep(&self) -> bool {
+        (self.inner.node.get_replica()).is_ok_and(|replica| {
+            (replica.storage.machine).inspect_progress(Progress::awaits_first_sweep)
+        })
+    }
+
     /// Returns whether this node has a scoring service, and the member's scorer is a built-in one.
     async fn has_unused_service(&self) -> Result<bool, StoreError> {
         if self.inner.node.scoring_service.is_none() {
