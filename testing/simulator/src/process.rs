@@ -78,12 +78,15 @@ impl MemberProcess {
         let mut refused = std::mem::take(&mut self.unread_requests);
         refused.retain(|&request| !self.read_request(request, now.monotonic));
         let Driver { node, costs, .. } = &mut self.driver;
-        let count = self.queued_requests.len().min(costs.get_step_query_limit());
-        for (request, received_at) in self.queued_requests.drain(..count) {
+        let mut started_count = 0;
+        while started_count < costs.get_step_query_limit()
+            && let Some((request, received_at)) = self.queued_requests.pop_front()
+        {
             if request.is_background || node.admit_query(received_at, now.monotonic) {
                 output.cpu_time += costs.get_query_cost();
                 let ticket = node.start_query(request.create_query(), received_at, now);
                 self.requests.insert(ticket, (request, received_at));
+                started_count += 1;
             } else {
                 refused.push(request);
             }

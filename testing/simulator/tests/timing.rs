@@ -6,8 +6,7 @@
 //!
 //! | test | target | limit |
 //! |---|---|---|
-//! | high load | verdict fraction 0.999, recall 0.995 | 0.98, 0.993; the former 0.995 is an expected failure too |
-//! | after a burst | no `Overloaded` refusal | none |
+//! | high load | verdict fraction 0.999, recall 0.995 | 0.995, 0.993 |
 //! | isolation of a coordinator | under 100 lost queries | 250 |
 //! | noisy machines | verdict fraction 0.9999 in every run | 0.9999 in the mean |
 //! | packet loss | verdict fraction 0.9999 | 0.9995 |
@@ -159,20 +158,13 @@ fn gateways_spread_a_high_load_and_do_not_move_together() {
     );
 }
 
-/// The mean of many seeds is about 0.991, so six can meet the limit by chance.
+/// Single seeds vary much, so six could meet the limit by chance.
 #[test]
-#[should_panic(expected = "expected a verdict fraction of 0.995 and a recall of 0.993")]
-fn known_issue_a_high_load_misses_its_regression_limit() {
+fn a_high_load_does_not_congest_the_network() {
     check_service(&NEAR_CAPACITY, 0.995, 0.993);
-    check_service(&NEAR_CAPACITY_MANY_SEEDS, 0.995, 0.993);
-}
-
-/// While the limit above is missed, this still enforces its recall, and detects a collapse.
-#[test]
-fn a_high_load_does_not_collapse() {
     let summary = &*NEAR_CAPACITY_MANY_SEEDS;
     check_summary(summary, summary.late_fraction < 0.001, "under 0.001 late");
-    check_service(summary, 0.98, 0.993);
+    check_service(summary, 0.995, 0.993);
 }
 
 #[test]
@@ -231,10 +223,9 @@ fn service_is_normal_half_a_second_after_a_burst() {
     check_service(&AFTER_BURST, 0.999, 0.995);
 }
 
-/// A few seeds have such a refusal, so eight can have none by chance.
+/// Eight seeds could have no such refusal by chance.
 #[test]
-#[should_panic(expected = "expected no Overloaded refusal below capacity")]
-fn known_issue_a_query_is_refused_as_overloaded_half_a_second_after_a_burst() {
+fn no_query_is_refused_as_overloaded_half_a_second_after_a_burst() {
     for summary in measure_seed_groups("after-burst", &AFTER_BURST) {
         check_overloaded_refusals(&summary);
     }
@@ -266,6 +257,18 @@ fn one_gateway_at_eight_times_its_capacity_leaves_most_verdicts() {
 fn slow_members_and_slow_disks_cause_no_overloaded_refusal() {
     for name in ["maintenance", "slow-disks"] {
         check_overloaded_refusals(&measure_load(&get_load(name, SCALE), OVERLOAD_SEED_COUNT));
+    }
+}
+
+/// Nor does it shorten a pause. The window of release 0.6.0 refuses queries in both loads.
+#[test]
+fn frequent_pauses_cause_no_overloaded_refusal() {
+    let mut paused = get_load("slow-nodes", SCALE).with_rate(17_000.0);
+    paused.paused_fractions.common = 0.3;
+    let mut stolen = get_load("noisy", SCALE);
+    stolen.hardware.steal.fraction = 0.2;
+    for load in [paused, stolen] {
+        check_overloaded_refusals(&measure_load(&load, OVERLOAD_SEED_COUNT));
     }
 }
 

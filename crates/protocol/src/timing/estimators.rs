@@ -1,4 +1,4 @@
-//! The estimators of the query path: a minimum, a standing delay, a quantile and an upper bound.
+//! The estimators of the query path: a minimum, a quantile and an upper bound.
 
 use super::{MAX_MARGIN, MIN_MARGIN, QUERY_DEADLINE};
 use crate::time::{Micros, SECOND};
@@ -6,12 +6,6 @@ use crate::time::{Micros, SECOND};
 /// How long the least of a series of times stands for its value without queues. After a change of
 /// route, the new round trip applies within twice this time.
 pub(crate) const BASELINE_WINDOW: Micros = 8 * SECOND;
-/// How long the baseline of a [`StandingDelay`] is 0, since its first samples may be from an overload. Meanwhile
-/// the usual delay of steps and frames counts as a queue too.
-const FIRST_BASELINE_WINDOW: Micros = 2 * SECOND;
-/// How long every sample must be delayed before the delay counts as a queue. It exceeds a round trip,
-/// so that the first request after a pause is answered within it.
-const STANDING_WINDOW: Micros = QUERY_DEADLINE / 5;
 /// The fewest samples in a window. A few slow ones at a gateway with little traffic are no queue.
 const MIN_SAMPLE_COUNT: u8 = 4;
 
@@ -47,43 +41,8 @@ impl<const WINDOW: Micros, T: Copy + Ord> WindowedMinimum<WINDOW, T> {
 /// A round trip without queues.
 pub(crate) type RoundTrip = WindowedMinimum<BASELINE_WINDOW>;
 
-/// The least of the samples that a [`StandingDelay`] counts as recent.
-pub(crate) type RecentMinimum = WindowedMinimum<STANDING_WINDOW>;
-
-/// The delay that every recent sample has had, as in CoDel, less the least of a much longer time. A queue
-/// that never drains shows in it. A pause, a slow minority and a lasting change of the baseline do not.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct StandingDelay {
-    baseline: WindowedMinimum<BASELINE_WINDOW>,
-    recent: RecentMinimum,
-    sampled_at: Micros,
-}
-
-impl StandingDelay {
-    pub fn add_sample(&mut self, time: Micros, now: Micros) {
-        if self.baseline.minima.is_none() {
-            self.baseline.minima = Some((0, time));
-            self.baseline.window_end = now + FIRST_BASELINE_WINDOW;
-        }
-        self.baseline.add_sample(time, now);
-        self.recent.add_sample(time, now);
-        self.sampled_at = now;
-    }
-
-    /// Returns whether there has been a sample within a deadline.
-    pub fn is_measured(&self, now: Micros) -> bool {
-        now < self.sampled_at + QUERY_DEADLINE
-    }
-
-    /// Returns 0 unless [`Self::is_measured`].
-    pub fn get(&self, now: Micros) -> Micros {
-        let recent = self.recent.get();
-        let times = recent.zip(self.baseline.get());
-        times
-            .filter(|_| self.is_measured(now))
-            .map_or(0, |(recent, baseline)| recent.saturating_sub(baseline))
-    }
-}
+/// The least sample of the last 40 to 80 ms. That exceeds a round trip, so it is not from one pause.
+pub(crate) type RecentMinimum = WindowedMinimum<{ QUERY_DEADLINE / 5 }>;
 
 /// The time, between [`MIN_MARGIN`] and [`MAX_MARGIN`], that one sample in `period` exceeds.
 ///
@@ -194,45 +153,6 @@ impl UpperBound {
 mod tests {
     use super::*;
     use crate::time::MILLISECOND;
-
-    /// Adds one sample in each millisecond of `times_ms`, and returns the highest delay meanwhile.
-    fn add_samples(
-        delay: &mut StandingDelay,
-        times_ms: std::ops::Range<u64>,
-        sample_ms: u64,
-    ) -> u64 {
-        let delays = times_ms.map(|time_ms| {
-            delay.add_sample(sample_ms * MILLISECOND, time_ms * MILLISECOND);
-            delay.get(time_ms * MILLISECOND) / MILLISECOND
-        });
-        delays.max().unwrap()
-    }
-
-    #[test]
-    fn a_pause_is_no_standing_delay() {
-        let delay = &mut StandingDelay::default();
-        add_samples(delay, 0..1_000, 0);
-        assert_eq!(add_samples(delay, 3_000..3_001, 2_000), 0);
-        assert_eq!(add_samples(delay, 3_030..3_200, 0), 0);
-    }
-
-    #[test]
-    fn a_queue_is_a_standing_delay_until_it_becomes_the_baseline() {
-        let delay = &mut StandingDelay::default();
-        add_samples(delay, 0..1_000, 0);
-        assert_eq!(add_samples(delay, 1_000..1_101, 65), 65);
-        assert_eq!(delay.get(2 * SECOND), 0, "the samples are too old");
-        add_samples(delay, 1_101..17_000, 65);
-        assert_eq!(add_samples(delay, 17_000..17_100, 65), 0);
-    }
-
-    #[test]
-    fn a_delay_from_the_first_sample_on_soon_becomes_the_baseline() {
-        let delay = &mut StandingDelay::default();
-        assert_eq!(add_samples(delay, 0..1_000, 30), 30);
-        add_samples(delay, 1_000..2_001, 30);
-        assert_eq!(add_samples(delay, 2_001..3_000, 30), 0);
-    }
 
     #[test]
     fn an_upper_bound_follows_the_jitter_in_both_directions() {

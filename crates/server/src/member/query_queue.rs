@@ -59,8 +59,11 @@ impl QueryTable {
         self.next_step_at = (newest.reply_sender.is_on_query_thread())
             .then(|| now.monotonic + state.get_wake_interval());
         queries.state_copy.copy_state(state, now);
-        let query_count = self.backlog.len().min(MAX_QUERIES_PER_STEP);
-        for queued in self.backlog.drain(..query_count) {
+        // Refusals cost a step next to nothing, and must not wait for further steps.
+        let mut started_count = 0;
+        while started_count < MAX_QUERIES_PER_STEP
+            && let Some(queued) = self.backlog.pop_front()
+        {
             let (query, received_at) = (queued.query, queued.received_at);
             if query.is_retry_only
                 || query.is_background
@@ -68,6 +71,7 @@ impl QueryTable {
             {
                 let ticket = state.start_query(query, received_at, now);
                 self.reply_senders.insert(ticket, queued.reply_sender);
+                started_count += 1;
             } else {
                 queries.log.record_shed_query(query.query_id, now.monotonic);
                 let outcome = Outcome::Rejected(Rejection::Overloaded);

@@ -1,7 +1,8 @@
-//! The limit on a gateway's queries in flight. `journal/design/admission-window.md` has the
+//! The limit on a gateway's queries in flight. `journal/design/admission-by-queue-and-harm.md` has the
 //! measurements behind it.
 
 mod background;
+mod queue_delay;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -9,9 +10,12 @@ mod window;
 use std::sync::Arc;
 
 use self::background::{BackgroundFeedback, BackgroundRate};
-use self::window::{DRAIN_TIME, Feedback, MIN_WINDOW, Window};
-use super::estimators::StandingDelay;
-use super::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE, STALL_TIMEOUT};
+use self::queue_delay::{CoreUse, QueueDelay};
+use self::window::{Feedback, Window};
+use super::{
+    AdmissionFilter, GATEWAY_TIMEOUT, MAX_SLACK, MIN_MARGIN, QUERY_DEADLINE, STALL_TIMEOUT,
+    ThreadWaits, TokenBucket,
+};
 use crate::time::{MILLISECOND, Micros, SECOND, convert_to_seconds};
 use crate::tuning::Tuning;
 
@@ -20,26 +24,31 @@ const MAX_QUERY_COUNT: usize = 32_768;
 /// How often the window changes.
 const UPDATE_INTERVAL: Micros = QUERY_DEADLINE / 8;
 
+/// A query's seven hops wait in queues about this many times as long as its first two.
+const DELAY_RATIO: Micros = 3;
+/// How much more a delay counts on saturated cores, where every hop waits, and a little more load makes all queries late.
+const SATURATED_CORES_GAIN: f64 = 1.5;
+/// The run-queue wait from which a long step is no pause, whoever uses the cores.
+const STARVED_CORE_WAIT: Micros = MILLISECOND;
+/// The fraction of slow queries from which a delay counts in full.
+const FULL_SLOW_FRACTION: f64 = 0.5;
+/// For how long no capacity is spare after a queue. Optional work would otherwise return as soon as its absence shows.
+const SCARCITY_TIME: Micros = SECOND;
+
 /// How far the admitted rate must exceed the one that was just served to be a surge.
 const SURGE_FACTOR: f64 = 1.5;
 /// The queries per second by which it may exceed that by chance.
 const RATE_NOISE: f64 = 60.0;
-/// The fraction of queries that may time out without being evidence of an overload.
+/// The part of the admitted rate that a new window holds: in general, and if most queries would time out.
+const INITIAL_FRACTIONS: [f64; 2] = [0.8, 0.5];
+/// The fraction of a surge's queries that must time out to show a queue that the first two hops do not pass.
+const HIDDEN_QUEUE_TIMEOUT_FRACTION: f64 = 0.6;
+/// The load of such a queue.
+const HIDDEN_QUEUE_LOAD: f64 = 2.0;
+/// The load while the uplink node refuses queries: the window exists and does not grow, but that node's does the limiting.
+const UPLINK_REFUSAL_LOAD: f64 = 1.01;
+/// The fraction of live queries that may time out without being evidence of an overload.
 const MAX_TIMEOUT_FRACTION: f64 = 0.05;
-/// The multiple of the target delay that few queries survive.
-const FATAL_LOAD: f64 = 2.4;
-/// A query's seven hops wait in queues at most this many times as long as its first two.
-const MAX_DELAY_RATIO: Micros = 4;
-/// The least standing delay of those two hops that shows a queue.
-const MIN_QUEUE_DELAY: Micros = MIN_MARGIN / 4;
-
-/// The fraction of the target delay from which no capacity is spare.
-const SPARE_LOAD: f64 = 0.5;
-/// For how long none is spare after that. Optional work would otherwise return as soon as its absence shows.
-const SCARCITY_TIME: Micros = SECOND;
-
-/// The part of a surge's rate that a new window leaves.
-const INITIAL_FRACTION: f64 = 0.6;
 
 /// Events per second, smoothed over about three updates.
 #[derive(Default)]
@@ -50,49 +59,57 @@ struct Rate {
 }
 
 impl Rate {
-    fn update(&mut self, elapsed: Micros) {
+    fn update(&mut self, elapsed: Micros) -> f64 {
         let rate = f64::from(std::mem::take(&mut self.count)) / convert_to_seconds(elapsed);
         self.per_second += (rate - self.per_second) / 3.0;
+        self.per_second
     }
 }
 
-/// Limits a gateway's queries in flight during an overload, wherever its queue is.
+/// Appends `sample` to `samples`, and drops the oldest.
+fn push_sample(samples: &mut [Micros; 3], sample: Micros) {
+    *samples = [samples[1], samples[2], sample];
+}
+
+/// Limits a gateway's queries in flight during an overload.
 ///
-/// A gateway is *congested* while its standing delay is above the target, and either queries time out or their
-/// rate surges. If that lasts, or the delay of a surge is fatal, it starts a *window*. A growing queue then slows
-/// admissions by itself, and the window shrinks above the target delay and grows below it.
+/// A refusal helps only if there is a queue, and if that queue harms queries. The *load* is therefore the product of
+/// the [`QueueDelay`] and of the fraction of *slow* queries, which time out or nearly do. Above a load of 1 the gateway
+/// has a *window*, which shrinks until the load is 1.
 pub(crate) struct CongestionController {
     pub filter: Arc<AdmissionFilter>,
-    /// See [`Pacing::has_contended_cores`](super::Pacing::has_contended_cores).
-    pub has_contended_cores: bool,
+    /// The queue delay that is tolerated however many queries are slow.
     target: Micros,
     window: Option<Window>,
     background_rate: BackgroundRate,
-    /// Of hops 1 and 2, with the gateway's own queues.
-    evaluation_delay: StandingDelay,
-    /// How long the newest query has waited for a step, if one has come since the last update. It shows a
-    /// backlog long before the queries behind it have their tokens.
-    step_wait: Micros,
-    /// Of all seven hops.
-    query_delay: StandingDelay,
+    queue_delay: QueueDelay,
+    /// The part of that delay which a smaller window has not shortened.
+    constant_delay: Micros,
+    /// How long the inputs of the last three steps have waited for the thread, oldest first.
+    input_waits: [Micros; 3],
+    /// How long the newest query of the current step has waited for it.
+    request_wait: Micros,
+    /// The same for the last three steps.
+    request_waits: [Micros; 3],
+    /// Whether the thread waits [`STARVED_CORE_WAIT`] for a core.
+    is_thread_starved: bool,
     admissions: Rate,
-    /// Those of them that siblings have forwarded.
-    forwarded_admissions: Rate,
+    timely_answers: Rate,
+    slow_answers: Rate,
     timeouts: Rate,
+    /// The fraction of queries that time out, smoothed over a deadline.
+    lasting_timeout_fraction: f64,
+    /// Whether the uplink node has refused a query since the last update.
+    has_uplink_refusal: bool,
     /// The admitted rate over about half a second without congestion.
     served_rate: f64,
-    /// The most queries in flight since the last update.
-    peak_count: usize,
     updated_at: Micros,
-    /// The last update without congestion.
-    uncongested_at: Micros,
     /// Until when no capacity is spare.
     scarce_until: Micros,
-    /// The standing delay at the last update.
+    /// The queue delay at the last update.
     delay: Micros,
-    reply_margin: Micros,
-    /// How long the inputs of the last two steps have waited for the thread.
-    input_waits: [Micros; 2],
+    /// How much earlier queries end because most of them time out anyway.
+    timeout_margin: Micros,
 }
 
 impl CongestionController {
@@ -102,30 +119,33 @@ impl CongestionController {
                 MAX_QUERY_COUNT as u32,
                 background::INITIAL_RATE,
             )),
-            target: Micros::from(tuning.max_standing_delay_ms) * MILLISECOND,
+            target: Micros::from(tuning.max_standing_delay_ms) * MILLISECOND / DELAY_RATIO,
             window: None,
-            has_contended_cores: false,
             background_rate: BackgroundRate::default(),
-            evaluation_delay: StandingDelay::default(),
-            step_wait: 0,
-            query_delay: StandingDelay::default(),
+            queue_delay: QueueDelay::default(),
+            constant_delay: 0,
+            input_waits: [0; 3],
+            request_wait: 0,
+            request_waits: [0; 3],
+            is_thread_starved: false,
             admissions: Rate::default(),
-            forwarded_admissions: Rate::default(),
+            timely_answers: Rate::default(),
+            slow_answers: Rate::default(),
             timeouts: Rate::default(),
+            lasting_timeout_fraction: 0.0,
+            has_uplink_refusal: false,
             served_rate: 0.0,
-            peak_count: 0,
             updated_at: 0,
-            uncongested_at: 0,
             scarce_until: 0,
             delay: 0,
-            reply_margin: 0,
-            input_waits: [0; 2],
+            timeout_margin: 0,
         }
     }
 
-    /// Returns the most queries in flight, during an overload.
+    /// Returns the most queries in flight, once that limit is binding.
     pub fn get_window(&self) -> Option<f64> {
-        self.window.as_ref().map(|window| window.size)
+        let window = self.window.as_ref()?;
+        window.is_binding().then_some(window.size)
     }
 
     /// See [`AdmissionFilter::has_spare_capacity`].
@@ -133,55 +153,71 @@ impl CongestionController {
         self.filter.has_spare_capacity()
     }
 
-    /// Returns the standing delay at the last update.
+    /// Returns the queue delay at the last update.
     pub fn get_delay(&self) -> Micros {
         self.delay
+    }
+
+    fn get_usual_rate(&self) -> f64 {
+        SURGE_FACTOR * self.served_rate + RATE_NOISE
+    }
+
+    fn is_surge(&self) -> bool {
+        self.admissions.per_second > self.get_usual_rate()
     }
 
     /// Returns how much earlier than usual the gateway gives up on a query. In an overload, the request and
     /// its answer wait for the gateway's thread too, and no timer sees that.
     pub fn get_reply_margin(&self) -> Micros {
+        // Other long steps are pauses, which do not predict the next step.
+        if self.get_window().is_none() && !self.is_surge() && !self.is_thread_starved {
+            return 0;
+        }
         // A request waits for one step, its timeout for another, and its answer for the end of that one.
-        // The usual timeout allows for short steps, and one long step is only a pause.
-        let wait = self.input_waits[0].min(self.input_waits[1]);
+        // The usual timeout allows for short steps.
+        let wait = self.input_waits[1].min(self.input_waits[2]);
         let thread_margin = (3 * wait).saturating_sub(MIN_MARGIN);
-        self.reply_margin.max(thread_margin.min(STALL_TIMEOUT))
+        self.timeout_margin.max(thread_margin.min(STALL_TIMEOUT))
     }
 
-    /// Takes the longest that an input of a step has waited for the thread.
-    pub fn observe_input_wait(&mut self, wait: Micros) {
-        self.input_waits = [self.input_waits[1], wait];
+    /// Takes the waits of one step.
+    pub fn observe_waits(&mut self, waits: ThreadWaits) {
+        push_sample(&mut self.input_waits, waits.input);
+        push_sample(
+            &mut self.request_waits,
+            std::mem::take(&mut self.request_wait),
+        );
+        self.is_thread_starved = waits.core >= STARVED_CORE_WAIT;
+        self.queue_delay.observe_waits(waits);
+    }
+
+    fn get_pacer(&mut self) -> Option<&mut TokenBucket> {
+        self.window.as_mut()?.pacer.as_mut()
     }
 
     /// Returns how many queries may join the `query_count` that are in flight.
     fn count_vacancies(&mut self, query_count: usize, now: Micros) -> u32 {
-        let vacancy_count = MAX_QUERY_COUNT.saturating_sub(query_count) as u32;
-        let Some(window) = &mut self.window else {
-            return vacancy_count;
-        };
-        window.pacer.refill(now);
-        let credit = (window.size - query_count as f64).min(window.pacer.get_balance());
-        vacancy_count.min(credit.ceil() as u32)
+        let size = self.window.as_ref().map_or(f64::MAX, |window| window.size);
+        let mut credit = size.min(MAX_QUERY_COUNT as f64) - query_count as f64;
+        if let Some(pacer) = self.get_pacer() {
+            pacer.refill(now);
+            credit = credit.min(pacer.get_balance());
+        }
+        credit.ceil() as u32
     }
 
     /// Returns whether a query that arrived at `received_at` may join the `query_count` that are in flight.
     pub fn admit_query(&mut self, query_count: usize, received_at: Micros, now: Micros) -> bool {
-        self.step_wait = now.saturating_sub(received_at);
+        self.request_wait = now.saturating_sub(received_at);
         if self.count_vacancies(query_count, now) == 0 {
             self.filter.record_refusal();
             return false;
         }
-        if let Some(window) = &mut self.window {
-            window.pacer.spend(1.0);
+        if let Some(pacer) = self.get_pacer() {
+            pacer.spend(1.0);
         }
         self.admissions.count += 1;
-        self.peak_count = self.peak_count.max(query_count + 1);
         true
-    }
-
-    /// Takes an admitted query that a sibling has forwarded.
-    pub fn observe_forwarded_admission(&mut self) {
-        self.forwarded_admissions.count += 1;
     }
 
     /// Tells the filter how many queries it may pass until the next step.
@@ -192,12 +228,26 @@ impl CongestionController {
 
     /// Takes the time by which a query's tokens have taken longer than their round trip.
     pub fn observe_evaluation(&mut self, delay: Micros, now: Micros) {
-        self.evaluation_delay.add_sample(delay, now);
+        self.queue_delay.add_sample(delay, now);
     }
 
-    /// Takes the time by which a query's answer has taken longer than it would without queues.
-    pub fn observe_answer(&mut self, delay: Micros, now: Micros) {
-        self.query_delay.add_sample(delay, now);
+    /// Takes a verdict that was ready `spare_time` before its deadline.
+    pub fn observe_answer(&mut self, spare_time: Micros) {
+        match spare_time < MAX_SLACK {
+            true => self.slow_answers.count += 1,
+            false => self.timely_answers.count += 1,
+        }
+    }
+
+    /// Takes a live query that cannot meet its deadline.
+    pub fn observe_timeout(&mut self) {
+        self.timeouts.count += 1;
+    }
+
+    /// Takes a live query that the uplink node has refused as overloaded. This node measures no delay while it forwards,
+    /// and would otherwise have no window when it starts to run its queries, and their retries, itself.
+    pub fn observe_uplink_refusal(&mut self) {
+        self.has_uplink_refusal = true;
     }
 
     /// Takes the end of a background query. `is_lost` says whether it was shed or has timed out.
@@ -207,22 +257,50 @@ impl CongestionController {
 
     /// Returns the identifiers per second that background queries may have, or `None` during an overload.
     pub fn get_background_rate(&self) -> Option<f64> {
-        (self.window.is_none()).then_some(self.background_rate.per_second)
-    }
-
-    /// Takes a live query that cannot meet its deadline.
-    pub fn observe_timeout(&mut self, now: Micros) {
-        self.timeouts.count += 1;
-        // Its real delay is unknown, and one that was submitted late would show none.
-        self.query_delay.add_sample(3 * self.target, now);
+        (self.get_window().is_none()).then_some(self.background_rate.per_second)
     }
 
     /// Returns when the filter's credit may change without an input.
     pub fn get_timeout(&self) -> Micros {
         self.window.as_ref().map_or(Micros::MAX, |window| {
-            let refill_time = window.pacer.get_refill_time().unwrap_or(Micros::MAX);
-            refill_time.min(self.updated_at + UPDATE_INTERVAL)
+            let refill_time = window.pacer.and_then(|pacer| pacer.get_refill_time());
+            (refill_time.unwrap_or(Micros::MAX)).min(self.updated_at + UPDATE_INTERVAL)
         })
+    }
+
+    fn update_delay(&mut self, now: Micros) {
+        // A saturated thread shows long before its queries have their tokens, which takes three steps.
+        let thread_delays = std::iter::zip(self.input_waits, self.request_waits)
+            .map(|(input, request)| request.max(3 * input));
+        let delay = (self.queue_delay.get(now)).max(thread_delays.min().unwrap_or_default());
+        self.constant_delay = self.constant_delay.min(delay);
+        self.delay = delay - self.constant_delay;
+    }
+
+    /// Returns the load, and whether most queries would time out at the current rate.
+    fn compute_load(&mut self, slow_fraction: f64, path_time: Micros) -> (f64, bool) {
+        // Slow queries show only when they end, but a delay of the whole spare time predicts them.
+        let spare_time = (GATEWAY_TIMEOUT - MAX_SLACK).saturating_sub(path_time);
+        let is_fatal = self.delay > spare_time;
+        let (gain, min_harm) = match self.queue_delay.core_use {
+            _ if is_fatal => (1.0, 1.0),
+            CoreUse::Saturated => (SATURATED_CORES_GAIN, 0.5),
+            _ if self.get_window().is_some() => (1.0, self.delay as f64 / spare_time.max(1) as f64),
+            _ => (1.0, 0.0),
+        };
+        let delay_load = gain * self.delay as f64 / self.target as f64;
+        let harm = (slow_fraction / FULL_SLOW_FRACTION).clamp(min_harm, 1.0);
+        let has_uplink_refusal = std::mem::take(&mut self.has_uplink_refusal);
+        let min_load =
+            if self.is_surge() && self.lasting_timeout_fraction > HIDDEN_QUEUE_TIMEOUT_FRACTION {
+                HIDDEN_QUEUE_LOAD
+            } else {
+                UPLINK_REFUSAL_LOAD * f64::from(has_uplink_refusal)
+            };
+        (
+            (delay_load * harm).max(min_load),
+            is_fatal || min_load > 0.0,
+        )
     }
 
     /// Starts, adjusts or ends the window, if that is due. `path_time` is a query's time without queues.
@@ -232,83 +310,69 @@ impl CongestionController {
             return;
         }
         self.updated_at = now;
-        self.admissions.update(elapsed);
-        self.forwarded_admissions.update(elapsed);
-        self.timeouts.update(elapsed);
-        let rate = self.admissions.per_second;
-        let timeout_fraction = self.timeouts.per_second / rate.max(1.0);
-        let has_timeouts = timeout_fraction > MAX_TIMEOUT_FRACTION;
-        let usual_rate = SURGE_FACTOR * self.served_rate + RATE_NOISE;
-        let is_surge = rate > usual_rate;
+        self.update_delay(now);
+        let rate = self.admissions.update(elapsed);
+        let timeout_rate = self.timeouts.update(elapsed);
+        let slow_rate = self.slow_answers.update(elapsed) + timeout_rate;
+        let finish_rate = (self.timely_answers.update(elapsed) + slow_rate).max(RATE_NOISE);
+        let timeout_fraction = timeout_rate / finish_rate;
+        self.lasting_timeout_fraction += (timeout_fraction - self.lasting_timeout_fraction) / 8.0;
+        let (load, is_fatal) = self.compute_load(slow_rate / finish_rate, path_time);
+        let queue_margin = (self.delay / 2).min(STALL_TIMEOUT) * Micros::from(is_fatal);
+        self.timeout_margin =
+            queue_margin.max((MAX_SLACK as f64 * timeout_fraction.powi(2)) as Micros);
 
-        let evaluation_delay =
-            (self.evaluation_delay.get(now)).max(std::mem::take(&mut self.step_wait));
-        let query_delay = self.query_delay.get(now).max(evaluation_delay);
-        // Slow members and slow disks delay only the later hops, and refusing queries does not cure them.
-        let queue_delay = query_delay.min(MAX_DELAY_RATIO * evaluation_delay);
-        // Siblings' queries that leave the first two hops without any queue have only moved here from another node.
-        let is_harmless = rate - self.forwarded_admissions.per_second <= usual_rate
-            && self.evaluation_delay.is_measured(now)
-            && evaluation_delay < MIN_QUEUE_DELAY;
-        let is_overload_likely =
-            has_timeouts && ((is_surge && !is_harmless) || self.window.is_some());
-        self.delay = if is_overload_likely {
-            query_delay
-        } else {
-            queue_delay
-        };
-        let load = self.delay as f64 / self.target as f64;
-        let is_congested = load > 1.0 && (has_timeouts || is_surge);
-        if !is_congested {
-            self.uncongested_at = now;
+        // The backlog of a pause drains by itself, but saturated cores do not recover.
+        let is_collapsing = (self.queue_delay.core_use == CoreUse::Saturated
+            || (self.is_thread_starved && is_fatal))
+            && load > 1.0
+            && timeout_fraction > MAX_TIMEOUT_FRACTION
+            && self.get_window().is_none();
+        let usual_rate = self.get_usual_rate();
+        let reduced_rate = INITIAL_FRACTIONS[usize::from(is_fatal)] * rate;
+        if is_collapsing {
+            self.window = Some(Window::new(reduced_rate, now));
+        } else if load > 1.0 && self.window.is_none() {
+            self.window = Some(Window::new(reduced_rate.max(usual_rate), now));
         }
-
-        let path_seconds = convert_to_seconds(path_time.max(UPDATE_INTERVAL));
         let feedback = Feedback {
+            delay: self.delay,
             load,
-            timeout_fraction,
-            used_size: (std::mem::take(&mut self.peak_count) as f64).max(rate * path_seconds),
-            usual_size: usual_rate * path_seconds,
-            has_refused: self.filter.take_refusal(),
-            has_contended_cores: self.has_contended_cores,
+            core_use: self.queue_delay.core_use,
+            max_rate: usual_rate.max(SURGE_FACTOR * rate),
+            path_time,
+            is_binding: self.filter.take_refusal()
+                || is_collapsing
+                || (is_fatal && self.is_surge()),
         };
-        let is_fatal = is_surge && queue_delay as f64 > FATAL_LOAD * self.target as f64;
         if let Some(window) = &mut self.window {
             window.adjust_size(&feedback, now);
-            // The capacity may have fallen.
-            self.served_rate *= if is_congested { 0.99 } else { 1.0 };
-        } else if is_fatal || (has_timeouts && now >= self.uncongested_at + DRAIN_TIME) {
-            self.timeouts = Rate::default();
-            let initial_rate = self.served_rate.clamp(INITIAL_FRACTION * rate, rate);
-            // The window must hold that rate at the delay that it tolerates.
-            let query_seconds = path_seconds + convert_to_seconds(self.target);
-            self.window = Some(Window::new(initial_rate * query_seconds, now));
-        } else {
-            self.served_rate += (rate - self.served_rate) * if is_congested { 0.01 } else { 0.05 };
+            if window.is_ineffective(now) {
+                self.constant_delay += self.delay;
+            }
         }
-        self.window.take_if(|window| now >= window.expires_at);
-        if self.window.is_some() || load > SPARE_LOAD {
+        self.window.take_if(|window| window.is_expired(now));
+        if load > 1.0 {
+            // The capacity may have fallen.
+            self.served_rate *= 0.98;
+        } else if self.get_window().is_none() && timeout_fraction < HIDDEN_QUEUE_TIMEOUT_FRACTION {
+            self.served_rate += (rate - self.served_rate) * 0.05;
+        }
+        self.update_optional_work(timeout_fraction, elapsed, now);
+    }
+
+    /// Decides whether capacity is spare, and how much of it background queries get.
+    fn update_optional_work(&mut self, timeout_fraction: f64, elapsed: Micros, now: Micros) {
+        let has_queue = self.get_window().is_some() || self.delay > self.target;
+        if has_queue {
             self.scarce_until = now + SCARCITY_TIME;
         }
         self.filter.set_spare_capacity(now >= self.scarce_until);
-        let background_feedback = BackgroundFeedback {
-            has_queue: self.window.is_some() || load > SPARE_LOAD || has_timeouts,
+        let feedback = BackgroundFeedback {
+            has_queue: has_queue || timeout_fraction > MAX_TIMEOUT_FRACTION,
             has_refused: self.filter.take_background_refusal(),
         };
-        (self.background_rate).adjust_rate(&background_feedback, elapsed);
+        self.background_rate.adjust_rate(&feedback, elapsed);
         self.filter.set_background_rate(self.get_background_rate());
-        if let Some(window) = &mut self.window {
-            let pace = window.size / path_seconds;
-            let burst = MIN_WINDOW + pace * convert_to_seconds(UPDATE_INTERVAL / 2);
-            window.pacer.set_limits(pace, burst);
-        }
-        self.reply_margin = match &self.window {
-            // A longer margin would free the window sooner, just when its queue grows.
-            Some(window) if !(is_congested && window.is_draining(now)) => MIN_MARGIN,
-            _ if is_congested && (is_surge || self.window.is_some()) => {
-                (evaluation_delay.max(self.delay * 2 / 5)).clamp(MIN_MARGIN, STALL_TIMEOUT)
-            }
-            _ => 0,
-        };
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use super::*;
-use crate::timing::GATEWAY_TIMEOUT;
 
 const CAPACITY_PER_MS: usize = 10;
 /// A query's time without queues.
@@ -32,6 +31,8 @@ struct Model {
     background_per_ms: usize,
     /// What the later hops take in addition, whatever the rate.
     sync_time: Micros,
+    /// What the first two hops take in addition, whatever the rate.
+    link_delay: Micros,
     now: Micros,
 }
 
@@ -44,6 +45,7 @@ impl Model {
             capacity_per_ms: CAPACITY_PER_MS,
             background_per_ms: 0,
             sync_time: 0,
+            link_delay: 0,
             now: 0,
         }
     }
@@ -78,7 +80,7 @@ impl Model {
                 .is_some()
             {
                 counts.timeout_count += 1;
-                self.controller.observe_timeout(now);
+                self.controller.observe_timeout();
             }
             for arrived_at in self
                 .queue
@@ -86,18 +88,20 @@ impl Model {
             {
                 let wait = now - arrived_at;
                 counts.longest_wait = counts.longest_wait.max(wait);
-                self.controller.observe_evaluation(wait, now);
-                let delay = wait + self.sync_time;
+                self.controller
+                    .observe_evaluation(wait + self.link_delay, now);
+                let delay = wait + self.link_delay + self.sync_time;
                 let end = arrived_at + (PATH_TIME + delay).min(GATEWAY_TIMEOUT);
                 self.submitted.push_back((delay, end));
             }
             while let Some((delay, _)) = self.submitted.pop_front_if(|query| now >= query.1) {
                 if PATH_TIME + delay < GATEWAY_TIMEOUT {
                     counts.served_fraction += 1.0 / (CAPACITY_PER_MS * duration_ms) as f64;
-                    self.controller.observe_answer(delay, now);
+                    self.controller
+                        .observe_answer(GATEWAY_TIMEOUT - PATH_TIME - delay);
                 } else {
                     counts.timeout_count += 1;
-                    self.controller.observe_timeout(now);
+                    self.controller.observe_timeout();
                 }
             }
             self.controller.update_window(PATH_TIME, now);
@@ -173,13 +177,70 @@ fn queries_in_flight_are_bounded_before_any_delay_is_known() {
     assert_eq!(model.count_queries(), MAX_QUERY_COUNT);
 }
 
+fn observe_steps(controller: &mut CongestionController, durations_ms: &[Micros]) {
+    for duration_ms in durations_ms {
+        controller.observe_waits(ThreadWaits {
+            input: duration_ms * MILLISECOND,
+            ..ThreadWaits::default()
+        });
+    }
+}
+
 #[test]
 fn a_starved_thread_answers_earlier_but_a_paused_one_does_not() {
-    let mut controller = CongestionController::new(&Tuning::default());
-    controller.observe_input_wait(20 * MILLISECOND);
-    assert_eq!(controller.get_reply_margin(), 0);
-    controller.observe_input_wait(20 * MILLISECOND);
-    assert!(controller.get_reply_margin() > 2 * 20 * MILLISECOND);
+    let mut model = Model::new();
+    model.offer_queries(2, 3_000);
+    observe_steps(&mut model.controller, &[20, 20]);
+    assert_eq!(model.controller.get_reply_margin(), 0, "at a usual rate");
+    observe_steps(&mut model.controller, &[0]);
+    model.offer_queries(8, 50);
+    observe_steps(&mut model.controller, &[20]);
+    assert_eq!(model.controller.get_reply_margin(), 0, "after one step");
+    observe_steps(&mut model.controller, &[20]);
+    assert!(model.controller.get_reply_margin() > 2 * 20 * MILLISECOND);
+}
+
+#[test]
+fn a_saturated_thread_limits_a_surge_before_any_query_has_its_tokens() {
+    let mut model = Model::new();
+    model.pause_queue(80, 50);
+    observe_steps(&mut model.controller, &[20, 20, 20]);
+    assert!(model.pause_queue(80, 50) > 0);
+}
+
+#[test]
+fn frequent_pauses_that_make_queries_time_out_refuse_nothing() {
+    let mut model = Model::new();
+    model.sync_time = 50 * MILLISECOND;
+    let mut timeout_count = 0;
+    for pause_ms in [10, 50, 5, 30, 20, 45].repeat(20) {
+        assert_eq!(model.pause_queue(3, pause_ms), 0);
+        let counts = model.offer_queries(3, 40);
+        assert_eq!(counts.refusal_count, 0);
+        timeout_count += counts.timeout_count;
+    }
+    assert!(timeout_count > 2_000, "{timeout_count}");
+}
+
+#[test]
+fn refusals_end_within_two_seconds_if_they_do_not_shorten_the_delay() {
+    for link_delay_ms in [15, 30, 55] {
+        let mut model = Model::new();
+        model.offer_queries(5, 3_000);
+        model.link_delay = link_delay_ms * MILLISECOND;
+        model.sync_time = (70 - link_delay_ms) * MILLISECOND;
+        model.offer_queries(5, 2_000);
+        let counts = model.offer_queries(5, 3_000);
+        assert_eq!(counts.refusal_count, 0, "{link_delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_surge_that_times_out_after_its_first_two_hops_is_limited() {
+    let mut model = Model::new();
+    model.offer_queries(2, 3_000);
+    model.sync_time = 120 * MILLISECOND;
+    assert!(model.offer_queries(8, 1_500).refusal_count > 0);
 }
 
 #[test]

@@ -1,156 +1,144 @@
 //! How the limit on queries in flight follows the capacity during an overload.
 
-use crate::time::{Micros, SECOND};
-use crate::timing::{QUERY_DEADLINE, TokenBucket};
+use super::queue_delay::CoreUse;
+use super::{UPDATE_INTERVAL, push_sample};
+use crate::time::{MILLISECOND, Micros, convert_to_seconds};
+use crate::timing::{GATEWAY_TIMEOUT, QUERY_DEADLINE, STALL_TIMEOUT, TokenBucket};
 
 /// The queries that a gateway admits at once in any case. They keep its measurements current.
-pub(super) const MIN_WINDOW: f64 = 4.0;
-/// How long a queue outlasts its cause, be that a pause or the queries from before the window.
-pub(super) const DRAIN_TIME: Micros = QUERY_DEADLINE * 5 / 4;
-/// How long after its last refusal a gateway drops its window.
-const WINDOW_LIFETIME: Micros = SECOND / 2;
+const MIN_SIZE: f64 = 4.0;
+/// How long a queue outlasts its cause. A window that has not been needed for this long ends.
+const DRAIN_TIME: Micros = QUERY_DEADLINE * 5 / 4;
+/// The decrease of the delay within three updates which shows that the queue drains.
+const MIN_DRAINED_DELAY: Micros = 5 * MILLISECOND;
 
-/// The fraction by which an update grows a window that is smaller than one that has worked.
-const MAX_GROWTH: f64 = 0.12;
-/// The least growth of a larger window that is full and below the target delay.
-const MIN_PROBE_GROWTH: f64 = 0.002;
-/// The same on contended cores, once no query has timed out for a deadline. The long intervals there are a standing
-/// delay that no window removes, so the delay says little about the spare capacity.
-const CONTENDED_PROBE_GROWTH: f64 = 0.015;
-/// The most such growth. Some queues give no warning before they are saturated.
-const MAX_PROBE_GROWTH: f64 = 0.05;
-/// The fraction by which an update shrinks the window for each target of delay beyond the first.
-const DELAY_GAIN: f64 = 0.02;
-/// The fraction of queries that must time out for a delay to shrink the window.
-const MIN_TIMEOUT_FRACTION: f64 = 0.005;
-/// The fraction by which an update shrinks the window if every query times out.
-const TIMEOUT_GAIN: f64 = 0.1;
-/// The shrinkage in one update which shows that the window has reached the capacity.
-const SLOW_START_SHRINKAGE: f64 = 0.02;
-/// The most that an update shrinks the window. That halves it in the time that the effect takes to show.
-const MAX_SHRINKAGE: f64 = 0.05;
+/// The fraction by which an update shrinks the window for each unit of load above 1.
+const SHRINKAGE_GAIN: f64 = 0.02;
+/// The largest such fraction.
+const MAX_SHRINKAGE: f64 = 0.1;
+/// The queries that an update adds below a load of 1. Small windows thus catch up with large ones.
+const ADDITIVE_GROWTH: f64 = 0.05;
+/// The fraction of its recent peak to which a window returns quickly. It shrinks too far while a long queue drains.
+const RECOVERY_FRACTION: f64 = 0.8;
+/// The fraction by which an update grows the window for each fraction of that size that it lacks.
+const RECOVERY_GAIN: f64 = 0.25;
+/// The fraction of the peak that an update keeps. That halves it in 1.7 s.
+const PEAK_DECAY: f64 = 0.99;
+/// The fraction of its size at which a window must have changed the delay, if a queue is its cause.
+const EFFECTIVE_FRACTION: f64 = 0.7;
 
-/// What a gateway has measured since the last update.
+/// Returns the fraction by which an update grows the window at a load of 0. Shared cores go from hardly any delay to no
+/// verdict within a few percent of the rate, and a FIFO queue grows gradually.
+fn get_growth_gain(core_use: CoreUse) -> f64 {
+    match core_use {
+        CoreUse::Low => 0.02,
+        CoreUse::High => 0.008,
+        CoreUse::Saturated => 0.002,
+    }
+}
+
+/// What a gateway has measured by an update.
 pub(super) struct Feedback {
-    /// The standing delay over its target.
+    pub delay: Micros,
+    /// Above 1, the window is too large.
     pub load: f64,
-    pub timeout_fraction: f64,
-    /// The size that would just have sufficed for the admitted queries.
-    pub used_size: f64,
-    /// A size that suffices for the rate that was served before the overload.
-    pub usual_size: f64,
-    pub has_refused: bool,
-    pub has_contended_cores: bool,
+    pub core_use: CoreUse,
+    /// The highest rate for which the window may grow.
+    pub max_rate: f64,
+    /// A query's time without queues.
+    pub path_time: Micros,
+    /// Whether the window has refused a query since the last update, or must do so at once.
+    pub is_binding: bool,
+}
+
+/// A window's state when it last was not binding, had a load of at most 1, or saw its delay change.
+struct Reference {
+    size: f64,
+    delay: Micros,
+    taken_at: Micros,
 }
 
 pub(super) struct Window {
     pub size: f64,
-    /// Spreads the window over a query's time. Queries that time out together would otherwise be replaced
-    /// together, and queue behind each other again.
-    pub pacer: TokenBucket,
-    pub expires_at: Micros,
-    started_at: Micros,
-    /// When the window or its pacer was last used up.
-    full_at: Micros,
-    /// The last update with timeouts.
-    timed_out_at: Micros,
-    /// Whether the window has yet to reach the capacity.
-    is_in_slow_start: bool,
+    /// Spreads the window over a query's time. Queries that time out together would otherwise be replaced together, and
+    /// queue behind each other again. It would also refuse the backlog of a pause, so it starts once the window is binding.
+    pub pacer: Option<TokenBucket>,
+    peak_size: f64,
+    /// The last update with a refusal or a load above 1.
+    needed_at: Micros,
+    /// The delays of the last updates, oldest first.
+    recent_delays: [Micros; 3],
+    reference: Reference,
 }
 
 impl Window {
-    pub fn new(size: f64, now: Micros) -> Self {
+    /// Creates a window that holds `rate` queries per second even if they all time out.
+    pub fn new(rate: f64, now: Micros) -> Self {
+        let size = (rate * convert_to_seconds(GATEWAY_TIMEOUT)).max(MIN_SIZE);
         Self {
-            size: size.max(MIN_WINDOW),
-            pacer: TokenBucket::new(0.0, MIN_WINDOW),
-            expires_at: now + WINDOW_LIFETIME,
-            started_at: now,
-            full_at: now,
-            timed_out_at: now,
-            is_in_slow_start: true,
+            size,
+            pacer: None,
+            peak_size: size,
+            needed_at: now,
+            recent_delays: [0; 3],
+            reference: Reference {
+                size,
+                delay: 0,
+                taken_at: now,
+            },
         }
     }
 
-    /// Returns whether the queries from before the window may still be queued.
-    pub fn is_draining(&self, now: Micros) -> bool {
-        now < self.started_at + DRAIN_TIME
+    pub fn is_binding(&self) -> bool {
+        self.pacer.is_some()
+    }
+
+    pub fn is_expired(&self, now: Micros) -> bool {
+        now >= self.needed_at + DRAIN_TIME
+    }
+
+    /// Returns whether the delay has stayed the same while the window shrank, as that of a slow link does.
+    pub fn is_ineffective(&self, now: Micros) -> bool {
+        let reference = &self.reference;
+        // Requests expire, so a longer delay is constant in a full queue too.
+        (1..STALL_TIMEOUT).contains(&reference.delay)
+            && now >= reference.taken_at + DRAIN_TIME
+            && self.size <= (EFFECTIVE_FRACTION * reference.size).max(MIN_SIZE)
     }
 
     pub fn adjust_size(&mut self, feedback: &Feedback, now: Micros) {
-        if feedback.has_refused {
-            self.expires_at = now + WINDOW_LIFETIME;
-        }
-        if feedback.used_size + 1.0 >= self.size {
-            self.full_at = now;
-        }
+        let path_seconds = convert_to_seconds(feedback.path_time.max(UPDATE_INTERVAL));
         let headroom = 1.0 - feedback.load;
-        let has_timeouts = feedback.timeout_fraction > MIN_TIMEOUT_FRACTION;
-        let mut change = if headroom < 0.0 {
-            // Noisy machines add a delay that no window removes, and that is harmless while queries finish in time.
-            DELAY_GAIN * headroom * f64::from(has_timeouts)
-        } else if self.size < feedback.usual_size {
-            MAX_GROWTH
-        } else if now >= self.full_at + QUERY_DEADLINE / 2 {
-            // A window with vacancies could not stop a queue from growing.
-            0.0
+        let is_draining = feedback.delay + MIN_DRAINED_DELAY <= self.recent_delays[0];
+        push_sample(&mut self.recent_delays, feedback.delay);
+        let change = if headroom < 0.0 {
+            (SHRINKAGE_GAIN * headroom).max(-MAX_SHRINKAGE) * f64::from(!is_draining)
+        } else if self.size < feedback.max_rate * convert_to_seconds(GATEWAY_TIMEOUT) {
+            let shortfall = (1.0 - self.size / (RECOVERY_FRACTION * self.peak_size)).max(0.0);
+            (get_growth_gain(feedback.core_use) + RECOVERY_GAIN * shortfall) * headroom
+                + ADDITIVE_GROWTH / self.size
         } else {
-            // Hedges add work once queries are late, so a small excess over the capacity loses most of them.
-            let exponent = if self.is_in_slow_start { 1 } else { 4 };
-            (MAX_GROWTH * headroom.powi(exponent)).clamp(MIN_PROBE_GROWTH, MAX_PROBE_GROWTH)
-        };
-        // A delay without timeouts must not hold a window that has never reached the capacity at its first size.
-        if self.is_in_slow_start && feedback.has_refused && !has_timeouts {
-            change = change.max(MAX_PROBE_GROWTH);
-        }
-        if has_timeouts {
-            self.timed_out_at = now;
-        } else if feedback.has_contended_cores
-            && feedback.has_refused
-            && now >= self.timed_out_at + QUERY_DEADLINE
-        {
-            change = change.max(CONTENDED_PROBE_GROWTH);
-        }
-        if headroom < 0.5 {
-            change -= TIMEOUT_GAIN * feedback.timeout_fraction;
-        }
-        let change = change.max(if self.is_draining(now) {
             0.0
-        } else {
-            -MAX_SHRINKAGE
-        });
-        self.is_in_slow_start &= change > -SLOW_START_SHRINKAGE;
-        self.size = (self.size * (1.0 + change)).max(MIN_WINDOW);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns by how much a full window above the target delay grows in the second after an overload.
-    fn measure_growth(has_contended_cores: bool, timeout_fraction: f64) -> f64 {
-        let mut window = Window::new(100.0, 0);
-        let mut feedback = Feedback {
-            load: 1.1,
-            timeout_fraction: 0.5,
-            used_size: f64::MAX,
-            usual_size: 0.0,
-            has_refused: true,
-            has_contended_cores,
         };
-        window.adjust_size(&feedback, SECOND);
-        let initial_size = window.size;
-        feedback.timeout_fraction = timeout_fraction;
-        for index in 1..=40 {
-            window.adjust_size(&feedback, SECOND + index * SECOND / 40);
-        }
-        window.size / initial_size
-    }
+        self.size = (self.size * (1.0 + change)).max(MIN_SIZE);
+        self.peak_size = self.size.max(PEAK_DECAY * self.peak_size);
 
-    #[test]
-    fn a_window_on_contended_cores_grows_despite_its_delay_unless_queries_time_out() {
-        assert!(measure_growth(true, 0.0) > 1.5);
-        assert!(measure_growth(true, 0.01) < 1.0);
-        assert_eq!(measure_growth(false, 0.0), 1.0);
+        let similar_delays = self.reference.delay * 2 / 3..=self.reference.delay * 3 / 2;
+        if headroom >= 0.0 || !self.is_binding() || !similar_delays.contains(&feedback.delay) {
+            self.reference = Reference {
+                size: self.size,
+                delay: feedback.delay,
+                taken_at: now,
+            };
+        }
+        if feedback.is_binding || headroom < 0.0 {
+            self.needed_at = now;
+        }
+        if feedback.is_binding || self.is_binding() {
+            let pace = self.size / path_seconds;
+            let burst = MIN_SIZE + pace * convert_to_seconds(UPDATE_INTERVAL);
+            let pacer = self.pacer.get_or_insert(TokenBucket::new(pace, burst));
+            pacer.set_limits(pace, burst);
+        }
     }
 }
