@@ -24,7 +24,7 @@ Siblings announce their idle positions, and a node takes them over when that sib
 Release 0.6.0 answers in both, and so answers twice in the second. Trusting an attestation would end the 410 at that price. The client can send the query under a new ID, so the refusal was kept.
 
 **A related false alarm.** A developer of the gateways, a model, saw a returning node make its siblings refuse new IDs for 1 s, in 1 of 10 phases of a simulator trace. By reading, a restart that only the last
-aggregator's history had was dated by the time of its sighting. It is now dated by its age. Those ten phases were not rerun.
+aggregator's history had was dated by the time of its sighting. It is now dated by its age. The original trace then passed in 10 of 10 phases, although other changes had redrawn them.
 
 **Tests.** `one_attested_reboot_expires_no_id_of_member_nodes_that_restarted_meanwhile`, `idle_aggregator_counts_again_only_once_a_record_without_that_mark_is_saved`,
 `restart_that_a_node_sights_late_makes_no_later_id_suspect`. What remains is `known_issue_one_attested_reboot_expires_the_ids_of_a_member_node_that_is_down`, which is expected to fail.

@@ -21,5 +21,8 @@ Lifting a suspicion when the sibling returns would turn a 410 into a verdict.
 **Cost.** Nothing on a query's path, and nothing after a restart with markers. After one without, earlier IDs and those of the next second get provisional refusals until the last sibling has seen it.
 If one takes over 5 s, earlier IDs without an answer get 410.
 
+**On real processes,** with the answering node paused, the earlier code opened the ID again in 1 of 3 runs. In the other two, a status had shown the vote, and so the loss.
+The fix opened it in 0 of 8. In the 7 of them without a shown loss, the retry got 410 after about 3 s, when the paused node's link ended, and a new ID got its verdict.
+
 **Tests.** `sibling_gives_no_second_answer_while_the_node_that_knows_is_paused_or_cut_off`, `old_disks_reopen_no_id_if_every_member_has_lost_its_record` and
 `power_failure_of_the_aggregators_makes_no_id_suspect_that_every_sibling_has_checked` in the simulator; `node_that_was_down_suspects_the_ids_of_an_absent_sibling_until_the_restart` and its neighbours.
