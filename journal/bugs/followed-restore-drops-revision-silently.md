@@ -11,8 +11,12 @@ would overwrite such an amendment whenever the follower missed the state before 
 
 **Test.** `last_write_is_selected_and_a_revision_from_before_a_loss_is_not`.
 
-## What stays open
+## What that left open
 
-The independent tester of this fix, a model, showed that a reused ID is still silent if no file has the earlier report's first revision: the amended report overwrites the later one, with the exit status 0.
-The files alone cannot tell that from an old disk's first revision. Not yet tried: the member could compare the amended line's checksum of its original save with the report that it has, and refuse another.
-**Test:** `known_issue_a_later_history_reuses_the_id_of_a_report_whose_first_revision_no_file_has`, which is expected to fail.
+The independent tester of this fix, a model, showed that a reused ID was still silent if no file had the earlier report's first revision: the amended report overwrote the later one, with the exit status 0.
+The restore of a single backup did the same. The model test with 45 rounds showed the other side: after the restore of a backup that was older than the directory, its revision replaced the directory's, with the exit status 1.
+
+**Fix.** Each line has a [provenance](../design/report-provenance.md), by which both the restore and the member decide. The rules above remain for the files of 0.6.0.
+
+**Tests.** `restore_keeps_a_report_that_reuses_the_id_of_a_lost_one`, `a_later_history_keeps_the_id_of_a_report_whose_first_revision_no_file_has` and `an_older_backup_that_the_follower_has_recorded_replaces_no_revision`.
+The second was the expected failure. Its amended line now has the checksum that every real one of backup version 4 has.

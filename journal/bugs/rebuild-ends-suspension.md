@@ -4,12 +4,13 @@
 
 **Cause.** An export has only the reports. A suspension is a row of its dispute.
 
-**Still open.** `export` now names the number of suspended reports, and advises a backup, which keeps them. That is no fix.
+**Fix.** The export of a suspended report has the cell `report_suspensions`: the disputes that suspend it, each with only that report, encrypted like a page of a backup. `import --rebuild` restores them before the report,
+so the staff can still decide them. It rejects a row whose cell no node can decrypt. Any other import ignores the cell, of which `export` warns.
 
-| option, none of them built | objection |
+| rejected option | objection |
 |---|---|
 | a column with the suspended identifiers | Only its dispute can end a suspension, and the relays do not deliver a closed one again. The report would stay suspended for good. |
 | omit the suspended identifiers, or write an expiry | It changes the report, and `uphold` cannot undo that. This was the bug of release 0.6.0. |
-| the encrypted disputes in the export | It works, and needs a new kind of row in both formats, which other programs read. That is a backup. |
+| all disputes as a new kind of row | Other programs read both formats, and the pages need the scope `admin`. |
 
-**Test.** `known_issue_suspension_outlasts_a_rebuild_from_an_export`.
+**Test.** `suspension_outlasts_a_rebuild_from_an_export`, and the model test.

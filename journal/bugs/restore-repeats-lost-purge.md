@@ -9,7 +9,11 @@ On empty disks the purge would precede that report, so the restore omits a purge
 
 **Cost.** About 8 bytes in each such tombstone, and 60 in its line. A restore of several histories reads its files once more.
 
-**Still open.** A renewal with a lower revision than the purged one looks like a revision from before the loss, and is erased. That takes two lost amendments of the report.
-Purges of release 0.6.0 are plain retractions. A followed backup misses the retraction of an ID that is already purged.
+**Second fix.** That still erased a renewal with a lower revision than the purged one, and a report that reused the ID. Restoring the purge first and the renewal from another backup left the report purged.
+A purge and a report now have a [history](../design/report-provenance.md), and a restored renewal replaces a purge's tombstone, so the further read is gone.
+A followed backup also missed the retraction of a purged ID, which counted as an operation without an effect.
 
-**Tests.** `restored_purge_spares_only_a_report_that_it_has_not_seen` and `restore_repeats_a_lost_purge_only_on_reports_that_were_not_renewed`.
+**No fix exists** for a purge of release 0.6.0. Its tombstone and its line equal those of a retraction, which must be repeated.
+
+**Tests.** `restored_purge_spares_only_a_report_that_it_has_not_seen`, `restore_repeats_a_lost_purge_only_on_reports_that_were_not_renewed`, `renewal_under_a_lower_revision_outlasts_a_restored_purge_in_either_order`
+and `retraction_of_a_purged_report_is_permanent_and_reaches_a_following_backup`.

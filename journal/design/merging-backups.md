@@ -9,7 +9,7 @@ The two finds pull in opposite directions: an operator restores the directory to
 | only the newest history | A member that was first restored from an older backup never gets the rest. |
 | the follower stops at a loss | The member then has no backup just when it is most exposed. |
 | the store records the history of each amendment | Exact, but it adds a row to each amendment, and does nothing for directories of 0.6.0. |
-| **the last write among the files** | Chosen. |
+| **the last write among the files** | Chosen at first. It now decides only among files of 0.6.0, since the previous option was [built after all](report-provenance.md). |
 
 A later line replaces the selected one if its revision is higher, or if no earlier line has its revision and content. Otherwise it is left from before the loss. Segments keep each revision that they see.
 An unknown first revision counts as left over, unless the files have another first one.

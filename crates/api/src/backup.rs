@@ -8,10 +8,6 @@ use crate::{AuditEntry, AuditPosition, EncryptedDisputes};
 /// since an earlier one would omit part of the member's data.
 pub const BACKUP_VERSION: u32 = 4;
 
-/// In an element of [`crate::ReportPage::token_proofs`], it precedes the checksum of an amended
-/// report's original content, by which a store recognizes a retry of the save.
-pub const CHECKSUM_SEPARATOR: char = '.';
-
 /// Body of `POST /v1/audit-restores`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -45,12 +45,16 @@ pub struct PurgedRevision {
     pub revision: u64,
     /// Its expiry, as a Unix time.
     pub expires_at_ms: i64,
+    /// The [`crate::Provenance::history`] of the purge.
+    #[serde(default)]
+    pub history: u32,
 }
 
 impl PurgedRevision {
-    /// Returns whether a report with this ID, `revision` and `expires_at_ms` is a write that the purge has not seen.
-    pub fn is_replaced_by(&self, revision: u64, expires_at_ms: Option<i64>) -> bool {
-        revision > self.revision
+    /// Returns whether a report with this ID, `revision`, `expires_at_ms` and `history` is a write that the purge has not seen.
+    pub fn is_replaced_by(&self, revision: u64, expires_at_ms: Option<i64>, history: u32) -> bool {
+        history > self.history
+            || revision > self.revision
             || (revision == self.revision && expires_at_ms != Some(self.expires_at_ms))
     }
 }

@@ -20,6 +20,7 @@ mod history;
 mod identifier;
 pub mod limits;
 mod problem;
+mod provenance;
 mod query;
 mod report;
 mod report_changes;
@@ -44,7 +45,6 @@ pub use audit::{
 };
 pub use backup::{
     AuditRestore, AuditRestoreReceipt, BACKUP_VERSION, BackupCheck, BackupCheckReceipt,
-    CHECKSUM_SEPARATOR,
 };
 pub use backup_key::{BackupKey, BackupKeyRequest};
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};
@@ -69,6 +69,7 @@ pub use jiff::civil::Date;
 pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
 pub use nilhaven_manifest::Verdict;
 pub use problem::{FieldError, Problem, ProblemCode};
+pub use provenance::{Origin, Provenance, RebuildDetails};
 pub use query::{
     IdentifierEntry, IdentifierError, IdentifierResult, Priority, QueryRequest, QueryResponse,
     RefusalCause, RefusalResponse, VerdictResponse,

@@ -493,6 +493,9 @@ pub struct ReportPage {
     /// In an export with `token_proofs=true`, one opaque string for each of `reports`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub token_proofs: Vec<String>,
+    /// In an export with `rebuild=true`, the details of those of `reports` that have any, in the same order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rebuild_details: Vec<crate::RebuildDetails>,
 }
 
 /// Body of `POST /v1/report-searches`.

@@ -156,6 +156,32 @@ pub enum StatisticsRow {
     },
     /// The outcome of one query.
     Outcome(OutcomeRecord),
+    /// An outcome that was corrected after a loss, and so may have a lower revision than a lost correction.
+    LaterOutcome {
+        /// The corrected outcome.
+        record: OutcomeRecord,
+        /// See [`crate::Provenance::history`].
+        history: u32,
+    },
+}
+
+impl StatisticsRow {
+    /// Creates the row of `record`, which a client has written in `history`.
+    pub fn from_outcome(record: OutcomeRecord, history: u32) -> Self {
+        match history > 0 && record.revision > crate::FIRST_REVISION {
+            true => Self::LaterOutcome { record, history },
+            false => Self::Outcome(record),
+        }
+    }
+
+    /// Returns the row's outcome and its history, unless it has counts.
+    pub fn get_outcome(&self) -> Option<(&OutcomeRecord, u32)> {
+        match self {
+            Self::Counts { .. } => None,
+            Self::Outcome(record) => Some((record, 0)),
+            Self::LaterOutcome { record, history } => Some((record, *history)),
+        }
+    }
 }
 
 /// The answer to `GET /v1/statistics-backup`.

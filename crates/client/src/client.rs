@@ -210,6 +210,16 @@ impl Client {
         self.list_page(request, after, limit).await
     }
 
+    /// Like [`Self::list_reports`], with [`ReportPage::rebuild_details`].
+    pub async fn list_reports_for_rebuild(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<ReportPage, ClientError> {
+        let request = Request::new(Method::GET, "v1/reports").with_parameter("rebuild", true);
+        self.list_page(request, after, limit).await
+    }
+
     async fn list_page(
         &self,
         request: Request<'_>,

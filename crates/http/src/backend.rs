@@ -319,6 +319,15 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         async { Ok(Default::default()) }
     }
 
+    /// Returns the disputes that suspend each of `report_ids`, for [`Self::restore_disputes`].
+    fn back_up_suspensions(
+        &self,
+        _report_ids: Vec<String>,
+    ) -> impl Future<Output = Result<Vec<Option<nilhaven_api::EncryptedDisputes>>, Unavailable>> + Send
+    {
+        async { Ok(Vec::new()) }
+    }
+
     /// Adds `disputes` to the restored reports. Returns whether they are this member's; no others are added.
     fn restore_disputes(
         &self,
@@ -630,6 +639,8 @@ pub struct SavedReport {
     pub suspended_identifiers: Vec<nilhaven_api::Identifier>,
     /// See [`nilhaven_api::ReportPage::purges`].
     pub purge: Option<nilhaven_api::PurgedRevision>,
+    /// That of `report`.
+    pub provenance: nilhaven_api::Provenance,
 }
 
 /// A read failed for now, with the given cause.

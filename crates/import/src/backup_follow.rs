@@ -138,10 +138,7 @@ impl Segment {
             write_json_line(&mut self.dispute_lines, &Entry::Disputes(disputes))?;
         }
         for row in summary.statistics {
-            let revision = match &row {
-                StatisticsRow::Outcome(record) => record.revision,
-                StatisticsRow::Counts { .. } => 0,
-            };
+            let revision = row.get_outcome().map_or(0, |(record, _)| record.revision);
             (self.statistics_rows).insert((RowKey::from_row(&row), revision), row);
         }
         for entry in audit_entries {

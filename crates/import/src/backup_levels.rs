@@ -1,7 +1,7 @@
 //! The levels of a scoring service in a backup.
 
 use nilhaven_api::limits::MAX_BATCH_REPORTS;
-use nilhaven_api::{ReportRecord, ReportRequest, ServiceLevel, ServiceLevelRestore};
+use nilhaven_api::{Provenance, ReportRecord, ReportRequest, ServiceLevel, ServiceLevelRestore};
 use nilhaven_client::{Client, ClientError};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,10 @@ impl BackupReport {
         }
     }
 
+    pub fn get_provenance(&self) -> Provenance {
+        Provenance::split_token_proof(&self.token_proof).1
+    }
+
     pub fn list_service_levels(&self) -> impl Iterator<Item = ServiceLevel> {
         let pairs = self.report.identifiers.iter().zip(&self.service_levels);
         pairs
@@ -36,15 +40,6 @@ impl BackupReport {
                 level,
             })
     }
-}
-
-/// Splits an element of [`nilhaven_api::ReportPage::token_proofs`] into the proofs and the rest,
-/// which reveals no token and holds at any member.
-pub(crate) fn split_token_proof(text: &str) -> (&str, &str) {
-    text.split_at(
-        text.find(nilhaven_api::CHECKSUM_SEPARATOR)
-            .unwrap_or(text.len()),
-    )
 }
 
 /// Must follow the restore of the reports that `levels` name.

@@ -5,7 +5,8 @@
 use std::{collections::HashMap, path::Path};
 
 use nilhaven_api::{
-    BackupCheck, CONFIG_TOKEN_NAME, ReportPage, ReportRequest, ReportState, StatisticsRow,
+    BackupCheck, CONFIG_TOKEN_NAME, Provenance, PurgedRevision, ReportPage, ReportRequest,
+    ReportState, StatisticsRow,
 };
 use nilhaven_client::Client;
 
@@ -15,7 +16,6 @@ use crate::{
     backup_file::{BackupFile, BackupReader, Entry, LineKind},
     backup_statistics::{RowCursor, RowKey},
     backup_tokens::TokenLine,
-    restore_purges::is_purge_replaced,
 };
 
 /// An orphaned differential backup stays restorable for a year of daily full ones.
@@ -28,7 +28,9 @@ struct ReportCursor {
     /// The next ID, with its report unless it is retracted.
     next: Option<(String, Option<ReportRequest>)>,
     /// What a purge has erased under that ID.
-    purge: Option<nilhaven_api::PurgedRevision>,
+    purge: Option<PurgedRevision>,
+    /// The [`Provenance::history`] of that report.
+    history: u32,
 }
 
 impl ReportCursor {
@@ -38,6 +40,7 @@ impl ReportCursor {
             kind,
             next: None,
             purge: None,
+            history: 0,
         };
         cursor.read_next_entry()?;
         Ok(cursor)
@@ -47,6 +50,7 @@ impl ReportCursor {
         self.purge = None;
         self.next = match self.reader.read_unverified_entry(self.kind)? {
             Some(Entry::Report(entry)) => {
+                self.history = entry.get_provenance().history;
                 Some((entry.report.report_id.clone(), Some(entry.report)))
             }
             Some(Entry::Retracted(report_id)) => Some((report_id, None)),
@@ -133,10 +137,17 @@ impl PreviousBackup {
 
     /// Fails if `page`, the next page of an export, lacks an ID in its range, or its retraction or revision.
     pub fn check_page(&mut self, page: &ReportPage) -> Result<(), ImportError> {
-        let records = page.reports.iter().map(|record| {
-            let report = Some(&record.report).filter(|_| record.state != ReportState::Retracted);
+        let records = page.reports.iter().enumerate().map(|(index, record)| {
+            let proof = page.token_proofs.get(index).map_or("", |proof| proof);
+            let report = (
+                &record.report,
+                Provenance::split_token_proof(proof).1.history,
+            );
+            let report = Some(report).filter(|_| record.state != ReportState::Retracted);
             (&record.report.report_id, report)
         });
+        let purges: HashMap<_, _> =
+            (page.purges.iter().map(|purge| (&purge.report_id, purge))).collect();
         let retractions = page.retracted_ids.iter().map(|report_id| (report_id, None));
         let reports: HashMap<_, _> = records.chain(retractions).collect();
         let is_in_range =
@@ -144,12 +155,24 @@ impl PreviousBackup {
         for index in 0..self.cursors.len() {
             while let Some((report_id, saved)) = self.cursors[index].next.take_if(is_in_range) {
                 match (reports.get(&report_id), saved) {
+                    // A restore would undo the member's purge.
+                    (Some(None), Some(saved))
+                        if self.comparison == Comparison::Everything
+                            && purges.get(&report_id).is_some_and(|purge| {
+                                is_purge_replaced(purge, (&saved, self.cursors[index].history))
+                            }) =>
+                    {
+                        let description = format!("the renewal of the purged report {report_id:?}");
+                        return Err(self.create_loss_error(description));
+                    }
                     (Some(None), _) => {}
                     // No restore would repeat that purge.
                     (Some(Some(present)), None)
                         if (self.cursors[index].purge.as_ref())
-                            .is_some_and(|purge| is_purge_replaced(purge, present)) => {}
-                    (Some(Some(present)), Some(saved)) => self.check_revision(present, &saved)?,
+                            .is_some_and(|purge| is_purge_replaced(purge, *present)) => {}
+                    (Some(Some((present, _))), Some(saved)) => {
+                        self.check_revision(present, &saved)?
+                    }
                     _ => {
                         let path = self.file.path.clone();
                         return Err(ImportError::BackupHasMissingReport { path, report_id });
@@ -189,11 +212,11 @@ impl PreviousBackup {
             && let Some(row) = self.statistics.take_row(last_key)?
         {
             // Counts are estimates, which no client has had acknowledged.
-            let StatisticsRow::Outcome(saved) = &row else {
+            let Some((saved, _)) = row.get_outcome() else {
                 continue;
             };
             let index = rows.binary_search_by_key(&RowKey::from_row(&row), RowKey::from_row);
-            if !matches!(index.map(|index| &rows[index]), Ok(StatisticsRow::Outcome(present))
+            if !matches!(index.map(|index| rows[index].get_outcome()), Ok(Some((present, _)))
                 if present.revision > saved.revision || present == saved)
             {
                 let description = format!("the outcome of the query {}", saved.query_id);
@@ -247,6 +270,11 @@ impl PreviousBackup {
         }
         Ok(())
     }
+}
+
+fn is_purge_replaced(purge: &PurgedRevision, (report, history): (&ReportRequest, u32)) -> bool {
+    let expires_at_ms = report.expires_at.map(|time| time.as_millisecond());
+    purge.is_replaced_by(report.revision, expires_at_ms, history)
 }
 
 /// A restore gives each identifier its canonical form, so the spellings may differ.

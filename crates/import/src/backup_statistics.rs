@@ -28,9 +28,11 @@ impl RowKey {
                 unix_day,
                 process_id,
             },
-            StatisticsRow::Outcome(ref record) => Self::Outcome {
-                query_id: record.query_id.as_u128(),
-            },
+            StatisticsRow::Outcome(ref record) | StatisticsRow::LaterOutcome { ref record, .. } => {
+                Self::Outcome {
+                    query_id: record.query_id.as_u128(),
+                }
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use jiff::Timestamp;
-use nilhaven_api::{ReportPage, ReportState};
+use nilhaven_api::{Provenance, ReportPage, ReportState};
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::DataKey;
 
@@ -11,7 +11,7 @@ use crate::{
     BackupEncryption, ImportError,
     backup_encryption::{BodyWriter, generate_backup_key},
     backup_file::{BACKUP_VERSION, Entry, FORMAT_NAME, Header, MAX_LINE_BYTES},
-    backup_levels::{BackupReport, split_token_proof},
+    backup_levels::BackupReport,
     backup_tokens::TokenLine,
     output::write_json_line,
 };
@@ -51,7 +51,7 @@ pub(crate) fn list_entries(
 ) -> impl Iterator<Item = Entry> {
     let proofs = (page.token_proofs.into_iter()).map(move |proof| match encryption {
         BackupEncryption::StorageKey => proof,
-        BackupEncryption::Plaintext => split_token_proof(&proof).1.to_owned(),
+        BackupEncryption::Plaintext => Provenance::split_token_proof(&proof).1.to_string(),
     });
     let proofs = proofs.chain(std::iter::repeat(String::new()));
     let entries =

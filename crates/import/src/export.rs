@@ -4,18 +4,21 @@ use std::{io::Write, pin::pin};
 
 use futures::{Stream, TryStreamExt};
 use nilhaven_api::{
-    FIRST_REVISION, ReportPage, ReportRecord, ReportRequest, ReportState, Role,
+    FIRST_REVISION, RebuildDetails, ReportPage, ReportRecord, ReportRequest, ReportState, Role,
     limits::MAX_PAGE_REPORTS,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Format, ImportError, output::write_json_line, spreadsheet::format_cell,
+    Format, ImportError,
+    output::write_json_line,
+    rebuild_details::{format_provenance, format_suspensions},
+    spreadsheet::format_cell,
     upload::create_bulk_client,
 };
 
-const CSV_HEADER: [&str; 11] = [
+const CSV_HEADER: [&str; 13] = [
     "report_id",
     "type",
     "value",
@@ -27,6 +30,8 @@ const CSV_HEADER: [&str; 11] = [
     "report_level",
     "identifier_role",
     "report_revision",
+    "report_provenance",
+    "report_suspensions",
 ];
 /// Exports of releases up to 0.5.0, and of 0.6.0, have only so many columns of [`CSV_HEADER`].
 const FORMER_COLUMN_COUNTS: [usize; 2] = [8, 10];
@@ -40,14 +45,22 @@ struct ExportedLine {
     report_level: Option<u8>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     report_revision: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    report_provenance: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    report_suspensions: Option<String>,
 }
 
-impl From<ReportRequest> for ExportedLine {
-    fn from(mut report: ReportRequest) -> Self {
+impl ExportedLine {
+    fn new(mut report: ReportRequest, details: Option<RebuildDetails>) -> Self {
         let revision = std::mem::replace(&mut report.revision, FIRST_REVISION);
         Self {
             report_revision: (revision != FIRST_REVISION).then_some(revision),
             report_level: report.level.take(),
+            report_provenance: (details.as_ref())
+                .and_then(|known| format_provenance(known.provenance)),
+            report_suspensions: details
+                .and_then(|known| Some(format_suspensions(&known.suspensions?))),
             report,
         }
     }
@@ -98,7 +111,7 @@ pub(crate) async fn stream_pages(
                 }
                 false => {
                     client
-                        .list_reports(after.as_deref(), MAX_PAGE_REPORTS)
+                        .list_reports_for_rebuild(after.as_deref(), MAX_PAGE_REPORTS)
                         .await
                 }
             }
@@ -133,7 +146,7 @@ pub(crate) async fn stream_pages(
 pub struct ExportSummary {
     /// The number of reports.
     pub report_count: u64,
-    /// How many of those have a suspended identifier, which the export does not show.
+    /// How many of those have a suspended identifier, which only `import --rebuild` keeps.
     pub suspended_count: u64,
 }
 
@@ -157,12 +170,16 @@ pub async fn export_reports(
             .reports
             .into_iter()
             .filter(|record| record.state != ReportState::Retracted);
-        let reports: Vec<_> = records.map(|record| record.report).collect();
+        let mut details = page.rebuild_details.into_iter().peekable();
+        let reports = Vec::from_iter(records.map(|record| {
+            let details = details.next_if(|details| details.report_id == record.report.report_id);
+            ExportedLine::new(record.report, details)
+        }));
         match format {
             Format::Csv => write_csv_rows(output, &reports).map_err(ImportError::Write)?,
-            Format::JsonLines => reports.iter().try_for_each(|report| {
-                write_json_line(output, &ExportedLine::from(report.clone()))
-            })?,
+            Format::JsonLines => {
+                (reports.iter()).try_for_each(|line| write_json_line(output, line))?
+            }
         }
         summary.report_count += reports.len() as u64;
         on_progress(summary.report_count);
@@ -171,8 +188,9 @@ pub async fn export_reports(
     Ok(summary)
 }
 
-fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io::Result<()> {
-    for report in reports {
+fn write_csv_rows(output: &mut impl Write, lines: &[ExportedLine]) -> std::io::Result<()> {
+    for line in lines {
+        let report = &line.report;
         for identifier in &report.identifiers {
             let cells: [&str; CSV_HEADER.len()] = [
                 // Import takes a row with a quoted ID literally.
@@ -190,8 +208,8 @@ fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io
                     .expires_at
                     .map(|time| time.to_string())
                     .unwrap_or_default(),
-                &report
-                    .level
+                &line
+                    .report_level
                     .map(|level| level.to_string())
                     .unwrap_or_default(),
                 if identifier.role == Role::Victim {
@@ -199,10 +217,9 @@ fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io
                 } else {
                     ""
                 },
-                &match report.revision {
-                    FIRST_REVISION => String::new(),
-                    revision => revision.to_string(),
-                },
+                &(line.report_revision.map(|revision| revision.to_string())).unwrap_or_default(),
+                line.report_provenance.as_deref().unwrap_or_default(),
+                line.report_suspensions.as_deref().unwrap_or_default(),
             ];
             writeln!(output, "{}", cells.join(","))?;
         }

@@ -11,18 +11,20 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt};
-use nilhaven_api::ReportOutcome;
+use nilhaven_api::{Provenance, ReportOutcome};
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DEFAULT_CONCURRENCY, DroppedCell, ImportError, OutcomeCounts, ReadOptions, Rejection,
+    DEFAULT_CONCURRENCY, DroppedCell, Field, ImportError, OutcomeCounts, ReadOptions, Rejection,
     ReportReader,
     checkpoint::Checkpoint,
     former_reports::reconcile_reports,
     read::RowGroup,
+    rebuild_details::{parse_provenance, parse_suspensions},
     rejections::RejectionWriter,
-    upload::{BATCH_IDENTIFIERS, Uploader, stream_batches},
+    restore::restore_dispute_page,
+    upload::{BATCH_IDENTIFIERS, TokenProof, Uploader, stream_batches},
 };
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +32,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const SUMMARY_REJECTION_COUNT: usize = 5;
 const CONFLICT_CAUSE: &str = "report_id: a report with this ID and other content is already saved";
+const SUSPENSION_CAUSE: &str = "report_suspensions: no node can decrypt it, because it is damaged or of another member; empty the cell to flag the suspended identifiers again";
 
 /// The files and the destination of one import.
 pub struct ImportJob {
@@ -223,8 +226,19 @@ async fn process_batch(
     });
     let (batch, mut rows) = conversion.await.expect("the conversion panicked");
     reconcile_reports(uploader, &batch.groups, &mut rows).await?;
-    let mut reports = Vec::with_capacity(rows.len());
-    let conversions = Vec::from_iter(rows.into_iter().map(|row| {
+    let mut provenances = vec![Provenance::default(); rows.len()];
+    if uploader.is_restore {
+        for ((group, row), provenance) in batch.groups.iter().zip(&mut rows).zip(&mut provenances) {
+            if row.is_ok() {
+                match restore_details(&uploader.client, group).await? {
+                    Ok(restored) => *provenance = restored,
+                    Err(rejections) => *row = Err(rejections),
+                }
+            }
+        }
+    }
+    let (mut reports, mut token_proofs) = (Vec::with_capacity(rows.len()), Vec::new());
+    let conversions = Vec::from_iter(rows.into_iter().zip(provenances).map(|(row, provenance)| {
         let mut parsed = row?;
         // Any other import replaces no report.
         if !uploader.is_restore {
@@ -239,11 +253,15 @@ async fn process_batch(
                 && parsed.report.victims.is_empty(),
             dropped_cells: parsed.dropped_cells,
         };
+        token_proofs.push(TokenProof {
+            text: provenance.to_string(),
+            unproven_count: sent.identifier_count,
+        });
         reports.push(parsed.report);
         Ok::<_, Vec<Rejection>>(sent)
     }));
     let mut outcomes = uploader
-        .upload_each_report(reports, Vec::new())
+        .upload_each_report(reports, token_proofs)
         .await?
         .into_iter();
     let results = (batch.groups.iter().zip(conversions)).map(|(group, conversion)| {
@@ -255,6 +273,28 @@ async fn process_batch(
     });
     let results = results.collect();
     Ok((batch, results))
+}
+
+/// Restores the suspensions that an export has for `group`, which must precede its report, and returns its provenance.
+async fn restore_details(
+    client: &Client,
+    group: &RowGroup,
+) -> Result<Result<Provenance, Vec<Rejection>>, ImportError> {
+    let provenance = group.parse_value(Field::Provenance, parse_provenance);
+    let (provenance, suspensions) = match (
+        provenance,
+        group.parse_value(Field::Suspensions, parse_suspensions),
+    ) {
+        (Ok(provenance), Ok(suspensions)) => (provenance.unwrap_or_default(), suspensions),
+        (Err(rejections), _) | (_, Err(rejections)) => return Ok(Err(rejections)),
+    };
+    let Some(suspensions) = suspensions else {
+        return Ok(Ok(provenance));
+    };
+    match restore_dispute_page(client, &suspensions).await {
+        Err(ImportError::DisputesUnreadable) => Ok(Err(group.reject_rows(SUSPENSION_CAUSE))),
+        result => result.map(|()| Ok(provenance)),
+    }
 }
 
 fn record_group(

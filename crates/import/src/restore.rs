@@ -302,10 +302,9 @@ impl RestoreAttempt<'_> {
             token_proofs,
             retracted_ids,
             omitted,
-            mut purges,
+            purges,
             levels,
         } = (tokio::task::spawn_blocking(parse_lines).await).expect("the parser panicked")?;
-        purges.retain(|purge| !self.plan.replaced_purges.contains(purge));
         let mut retraction_count = 0;
         if !retracted_ids.is_empty() || !purges.is_empty() {
             let restore = RetractionRestore {
@@ -372,7 +371,7 @@ impl RestoreAttempt<'_> {
     }
 }
 
-async fn restore_dispute_page(
+pub(crate) async fn restore_dispute_page(
     client: &Client,
     page: &EncryptedDisputes,
 ) -> Result<(), ImportError> {

@@ -1,16 +1,15 @@
 //! Converts the lines of a backup to the reports and retractions that a restore sends.
 
 use nilhaven_api::{
-    FieldError, NormalizedIdentifier, ReportOutcome, ReportRequest, Role, Rules, ServiceLevel,
-    ValidReport, check_identifier_count, limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers,
-    validate_report_id,
+    FieldError, NormalizedIdentifier, Provenance, ReportOutcome, ReportRequest, Role, Rules,
+    ServiceLevel, ValidReport, check_identifier_count, limits::MAX_REPORT_IDENTIFIERS,
+    normalize_identifiers, validate_report_id,
 };
 use nilhaven_crypto::token_proof::PROOF_BYTES;
 
 use crate::{
     ImportError,
     backup_file::{Entry, Line, create_damage_error},
-    backup_levels::split_token_proof,
     restore_revisions::{RevisionSelection, Selection},
     upload::TokenProof,
 };
@@ -40,7 +39,7 @@ pub(crate) fn parse_entries(
     for (line, bytes) in lines {
         let result = match serde_json::from_slice(bytes) {
             Ok(Entry::Report(entry))
-                if let selection = revisions.classify_report(&entry.report)
+                if let selection = revisions.classify_report(&entry)
                     && selection != Selection::Selected =>
             {
                 let outcome = match selection {
@@ -53,7 +52,7 @@ pub(crate) fn parse_entries(
             Ok(Entry::Report(entry)) => validate_report(&entry.report).map(|mut report| {
                 report.keep_device_forms(&entry.report.list_exported_devices());
                 entries.levels.extend(entry.list_service_levels());
-                let (proofs, checksum) = split_token_proof(&entry.token_proof);
+                let (proofs, provenance) = Provenance::split_token_proof(&entry.token_proof);
                 entries.token_proofs.push(match uses_proofs {
                     true => TokenProof {
                         unproven_count: count_unproven(&entry.report, &report, proofs),
@@ -61,7 +60,7 @@ pub(crate) fn parse_entries(
                     },
                     false => TokenProof {
                         unproven_count: report.identifiers.len() + count_added_forms(&report),
-                        text: checksum.to_owned(),
+                        text: provenance.to_string(),
                     },
                 });
                 entries.reports.push(report);
@@ -105,7 +104,7 @@ fn count_added_forms(report: &ValidReport) -> usize {
 }
 
 /// After a rollback, release 0.4.0 exports the added forms of a device as if they were reported.
-fn validate_report(report: &ReportRequest) -> Result<ValidReport, FieldError> {
+pub(crate) fn validate_report(report: &ReportRequest) -> Result<ValidReport, FieldError> {
     if report.identifiers.len() <= MAX_REPORT_IDENTIFIERS {
         return report.validate_under(Rules::Stored);
     }

@@ -2,13 +2,10 @@
 
 use std::{collections::HashSet, sync::Arc};
 
-use nilhaven_api::PurgedRevision;
-
 use crate::{
     ImportError,
     backup_file::{BackupFile, BackupReader, Entry, LineKind, parse_entry},
     backup_tokens::TokenLine,
-    restore_purges::find_replaced_purges,
     restore_revisions::RevisionSelection,
 };
 
@@ -25,8 +22,6 @@ pub(crate) struct RestorePlan {
     /// Whether the full backup has replaced the base of the other file, and so is newer than that.
     is_base_newer: bool,
     pub revisions: Arc<RevisionSelection>,
-    /// The purges whose reports a later history has renewed.
-    pub replaced_purges: HashSet<PurgedRevision>,
     /// The tokens and revocations of all files.
     pub token_line: Option<TokenLine>,
     /// The number of reports and retractions.
@@ -47,9 +42,6 @@ impl RestorePlan {
                 }
             }
         }
-        let mut oldest_first = Vec::from_iter(&files);
-        oldest_first.rotate_left(is_base_newer.into());
-        let replaced_purges = find_replaced_purges(&oldest_first)?;
         let (mut verified_files, mut entry_count) = (Vec::new(), 0);
         let mut token_line: Option<TokenLine> = None;
         for file in files {
@@ -61,9 +53,9 @@ impl RestorePlan {
                     let kind = LineKind::from_line(&line.1);
                     kinds.insert(kind);
                     entry_count += u64::from(matches!(kind, Report | Retraction));
-                    if matches!(kind, Report | Statistics) && !revisions.is_empty() {
+                    if matches!(kind, Report | Retraction | Statistics) && !revisions.is_empty() {
                         let entry: Entry = parse_entry(line)?;
-                        revisions.add_entry(&entry);
+                        revisions.add_entry(&entry, file.header.version);
                     }
                 }
             }
@@ -82,7 +74,6 @@ impl RestorePlan {
             files: verified_files,
             is_base_newer,
             revisions: revisions.into(),
-            replaced_purges,
             token_line,
             entry_count,
         })

@@ -1,32 +1,27 @@
-//! The store's operations on the parts of a backup that its reports and disputes do not cover.
+//! The store's operations on the parts of a backup other than its disputes and statistics.
 
 use std::io;
 
+use itertools::Itertools;
 use nilhaven_api::{AuditEntry, AuditPosition, NormalizedIdentifier, PurgedRevision};
 use nilhaven_crypto::Token;
 
-use crate::codec::decode;
+use crate::codec::{decode, encode};
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::HistoryError;
-use crate::report::validate_report_id;
+use crate::report::{SaveOutcome, validate_report_id};
 use crate::storage::audit_restore::RestoredAuditEntry;
 use crate::storage::dispute_backup::SavedDispute;
+use crate::storage::restored_reports::RestoredReport;
 use crate::storage::state::State;
 use crate::store::Store;
 
-/// What a backup needs of a report, and an export lacks.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct BackupDetails {
-    /// The canonical form of each device that was reported in another one, and its token.
-    pub canonical_forms: Vec<(NormalizedIdentifier, Token)>,
-    /// The checksum of the first content, if an amendment has replaced that.
-    pub original_checksum: Option<u32>,
-}
+/// The canonical form of each device that a report has in another one, and its token.
+pub type CanonicalForms = Vec<(NormalizedIdentifier, Token)>;
 
 impl State {
-    fn read_backup_details(&self, report_id: String) -> io::Result<BackupDetails> {
-        let original_checksum = self.read_original_checksum(&report_id)?;
+    fn read_canonical_forms(&self, report_id: String) -> io::Result<CanonicalForms> {
         let mut canonical_forms = Vec::new();
         if let Some(report) = self
             .read_report(report_id)?
@@ -41,36 +36,56 @@ impl State {
                 }
             }
         }
-        Ok(BackupDetails {
-            canonical_forms,
-            original_checksum,
-        })
+        Ok(canonical_forms)
     }
 }
 
 impl Store {
-    /// Returns the details of each of `report_ids`, which are empty for an unknown or retracted one.
-    pub async fn read_backup_details(
+    /// Returns the canonical forms of each of `report_ids`, which are empty for an unknown or retracted one.
+    pub async fn read_canonical_forms(
         &self,
         report_ids: Vec<String>,
-    ) -> Result<Vec<BackupDetails>, StoreError> {
+    ) -> Result<Vec<CanonicalForms>, StoreError> {
         self.read_records(move |state| {
             let report_ids = report_ids.into_iter();
-            report_ids.map(|id| state.read_backup_details(id)).collect()
+            report_ids
+                .map(|id| state.read_canonical_forms(id))
+                .collect()
         })
         .await
     }
 
-    /// Gives restored reports their [`BackupDetails::original_checksum`], unless they have one.
-    pub async fn restore_checksums(&self, checksums: Vec<(String, u32)>) -> Result<(), StoreError> {
-        let operations =
-            (checksums.into_iter()).map(|(report_id, checksum)| Operation::RestoreChecksum {
-                report_id,
-                checksum,
-            });
-        self.write_restored_rows(operations.collect())
-            .await
-            .map(drop)
+    /// Returns, for each of `report_ids` that is suspended, a page with which [`Self::restore_disputes`] suspends it.
+    pub async fn back_up_suspensions(
+        &self,
+        report_ids: Vec<String>,
+    ) -> Result<Vec<Option<Vec<u8>>>, StoreError> {
+        self.read_records(move |state| {
+            let pages = report_ids.iter().map(|id| state.read_suspensions(id));
+            (pages.map_ok(|page| (!page.is_empty()).then(|| encode(&page)))).collect()
+        })
+        .await
+    }
+
+    /// Merges reports from a backup or an export. In a store that is behind, they count after [`Self::accept_loss`].
+    pub async fn restore_reports(
+        &self,
+        reports: Vec<impl Into<RestoredReport>>,
+    ) -> Result<Vec<SaveOutcome>, StoreError> {
+        let reports: Vec<RestoredReport> = reports.into_iter().map(Into::into).collect();
+        (reports.iter().enumerate())
+            .try_for_each(|(position, restored)| restored.report.validate(position))?;
+        let is_ordered = !(reports
+            .iter()
+            .map(|restored| &restored.report.content.report_id))
+        .all_unique();
+        let operations = reports.into_iter().map(Operation::Restore).collect();
+        let convert_outcome = |outcome| match outcome {
+            Outcome::Save(outcome) => Ok(outcome),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        };
+        let outcomes = self.write_restored_rows(operations, is_ordered).await?;
+        outcomes.into_iter().map(convert_outcome).collect()
     }
 
     /// Repeats the `purges` of a backup, and returns the number of newer reports that they have spared.
@@ -78,7 +93,10 @@ impl Store {
         (purges.iter().enumerate())
             .try_for_each(|(position, purge)| validate_report_id(&purge.report_id, position))?;
         let operations = purges.into_iter().map(Operation::RestorePurge).collect();
-        let outcomes = self.write_restored_rows(operations).await?.into_iter();
+        let outcomes = self
+            .write_restored_rows(operations, true)
+            .await?
+            .into_iter();
         Ok((outcomes.filter(|outcome| *outcome == Outcome::Applied(false))).count())
     }
 
@@ -87,7 +105,7 @@ impl Store {
         let entries = entries.into_iter().map(RestoredAuditEntry::from_entry);
         let operations = entries.map(|entry| Some(Operation::RestoreAuditEntry(entry?.into())));
         let operations: Option<_> = operations.collect();
-        (self.write_restored_rows(operations.ok_or(Unavailability::InvalidMessage)?))
+        (self.write_restored_rows(operations.ok_or(Unavailability::InvalidMessage)?, true))
             .await
             .map(drop)
     }
@@ -113,12 +131,17 @@ impl Store {
     async fn write_restored_rows(
         &self,
         operations: Vec<Operation>,
+        is_ordered: bool,
     ) -> Result<Vec<Outcome>, StoreError> {
         let (node, queue) = (&self.inner.node, &self.inner.imports);
         Ok(match self.check_history() {
             _ if operations.is_empty() => Vec::new(),
             Err(HistoryError::Behind) => self.write_while_behind(operations.into_iter()).await?,
-            _ => queue.write(node, operations.into_iter(), true).await?,
+            _ => {
+                queue
+                    .write(node, operations.into_iter(), is_ordered)
+                    .await?
+            }
         })
     }
 }

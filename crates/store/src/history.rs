@@ -19,9 +19,7 @@ use crate::recovery::history::{
 };
 use crate::recovery::rules;
 use crate::replica::Replica;
-use crate::report::{
-    ReportRecord, ReportState, RetractOutcome, SaveOutcome, StoredReport, validate_report_id,
-};
+use crate::report::{ReportRecord, ReportState, RetractOutcome, StoredReport, validate_report_id};
 use crate::storage::schema::Progress;
 use crate::storage::state::State;
 use crate::store::Store;
@@ -232,21 +230,9 @@ impl Store {
         Ok(get_history_number(get_epoch(&self.inner.node)?))
     }
 
-    /// Saves reports from a backup in a store that is behind. They count after [`Self::accept_loss`].
-    pub async fn restore_reports(
-        &self,
-        reports: Vec<StoredReport>,
-    ) -> Result<Vec<SaveOutcome>, StoreError> {
-        (reports.iter().enumerate())
-            .try_for_each(|(position, report)| report.validate(position))?;
-        let outcomes = self
-            .write_while_behind(reports.into_iter().map(Operation::Save))
-            .await?;
-        let convert_outcome = |outcome| match outcome {
-            Outcome::Save(outcome) => Ok(outcome),
-            _ => Err(Unavailability::InvalidMessage.into()),
-        };
-        outcomes.into_iter().map(convert_outcome).collect()
+    /// Returns [`Progress::write_history`], or 0 while the node has no state and so takes no write.
+    pub(crate) fn get_write_history(&self) -> u32 {
+        inspect_progress(&self.inner.node, |progress| progress.write_history).unwrap_or(0)
     }
 
     /// Retracts reports that a backup lists as retracted, also in a store that is behind.
@@ -371,7 +357,7 @@ async fn start_history(node: &Node, generation_founder: u64) -> Result<(), Unava
     let epoch = node.history.select_replacement_epoch(get_epoch(node)?);
     let mut operations = vec![
         Operation::RaiseEpoch(epoch.ok_or(Unavailability::Recovering)?),
-        Operation::DropInheritedApprovals,
+        Operation::StartHistory,
     ];
     // The service could not export or search the reports during the last sweep.
     operations

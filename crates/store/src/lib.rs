@@ -62,9 +62,10 @@ mod write_policy;
 mod writer;
 
 pub use crate::storage::report_age::MaxReportAge;
+pub use crate::storage::restored_reports::RestoredReport;
 pub use api_tokens::table::TokenTable;
 pub use audit::AuditKey;
-pub use backup::BackupDetails;
+pub use backup::CanonicalForms;
 pub use changes::ChangePage;
 pub use config::{StoreConfig, StoreOptions};
 pub use error::{Stale, StoreError, Unavailability};

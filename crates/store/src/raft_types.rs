@@ -19,6 +19,7 @@ use crate::storage::audit_restore::RestoredAuditEntry;
 use crate::storage::disputes::{DisputeChange, DisputeOutcome};
 use crate::storage::machine::StateMachine;
 use crate::storage::report_age::MaxReportAge;
+use crate::storage::restored_reports::RestoredReport;
 use crate::storage::scoring_queue::AnswerBatch;
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::shards::{BuildId, ShardLabel};
@@ -202,14 +203,11 @@ pub(crate) enum Operation {
     /// Changes nothing. It makes its write, and so every earlier entry, wait for the write gate.
     Barrier,
     RestoreAuditEntry(Box<RestoredAuditEntry>),
-    /// See [`crate::BackupDetails::original_checksum`].
-    RestoreChecksum {
-        report_id: String,
-        checksum: u32,
-    },
+    Restore(RestoredReport),
     /// Like [`Self::Audit`], which only logs of earlier releases have, but a retry adds no entry.
     AuditRequest(Box<AuditRequest>),
-    DropInheritedApprovals,
+    /// Follows the [`Self::RaiseEpoch`] that accepts a loss. Logs of earlier releases lack it.
+    StartHistory,
     /// Like [`Self::SetApproval`], which only logs of earlier releases have, but a delayed grant is refused.
     ChangeApproval(Approval),
     /// Repeats the purge of a backup, also for an unknown ID, unless the report is newer.
@@ -217,12 +215,22 @@ pub(crate) enum Operation {
 }
 
 impl Operation {
+    /// Returns the report that this operation creates if its ID is new.
+    pub(crate) fn get_saved_report(&self) -> Option<&StoredReport> {
+        match self {
+            Self::Save(report) | Self::Stage(report) => Some(report),
+            Self::Restore(restored) => Some(&restored.report),
+            _ => None,
+        }
+    }
+
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
             Self::Save(report)
             | Self::Stage(report)
             | Self::Amend(report)
             | Self::Retokenize(report) => report.estimate_bytes(),
+            Self::Restore(restored) => restored.report.estimate_bytes() + 12,
             Self::Retract { report_id } => report_id.len() + 4,
             Self::Purge { report_id, .. } => report_id.len() + 24,
             Self::RestorePurge(purge) => purge.report_id.len() + 24,

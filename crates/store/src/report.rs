@@ -2,10 +2,11 @@
 
 mod encoding;
 
-use std::collections::BTreeSet;
 use std::fmt;
 
-use nilhaven_api::{Category, FIRST_REVISION, NormalizedIdentifier, PurgedRevision, ValidReport};
+use nilhaven_api::{
+    Category, FIRST_REVISION, NormalizedIdentifier, Provenance, PurgedRevision, ValidReport,
+};
 pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
@@ -99,24 +100,7 @@ impl StoredReport {
             && (this.level == other.level || this.revision != other.revision)
             && this.victims == other.victims
             && (this.identifiers == other.identifiers
-                || list_current_forms(&this.identifiers) == list_current_forms(&other.identifiers))
-    }
-
-    /// Hashes what [`Self::has_same_content`] compares, and the level if `has_level`. The result is stored.
-    pub(crate) fn compute_checksum(&self, has_level: bool) -> u32 {
-        let content = &self.content;
-        let fields = (
-            list_current_forms(&content.identifiers),
-            &content.victims,
-            content.category,
-            content.confirmed_at_ms,
-            content.amount_minor,
-            &content.currency,
-            content.expires_at_ms,
-        );
-        let mut bytes = crate::codec::encode(&fields);
-        bytes.extend(has_level.then(|| content.level.unwrap_or(0)));
-        xxhash_rust::xxh3::xxh3_64(&bytes) as u32
+                || this.list_current_forms() == other.list_current_forms())
     }
 
     /// Returns an upper estimate of the encoded size.
@@ -156,15 +140,6 @@ impl StoredReport {
     }
 }
 
-pub(crate) fn list_current_forms(
-    identifiers: &[NormalizedIdentifier],
-) -> BTreeSet<NormalizedIdentifier> {
-    identifiers
-        .iter()
-        .map(NormalizedIdentifier::to_current_form)
-        .collect()
-}
-
 pub(crate) fn validate_report_id(report_id: &str, position: usize) -> Result<(), StoreError> {
     if (1..=MAX_REPORT_ID_BYTES).contains(&report_id.len()) {
         return Ok(());
@@ -198,6 +173,8 @@ pub struct ReportRecord {
     pub suspended_tokens: Vec<Token>,
     /// What a purge has erased, unless the ID is retracted otherwise.
     pub purge: Option<PurgedRevision>,
+    /// That of `report`.
+    pub provenance: Provenance,
 }
 
 impl ReportRecord {

@@ -25,7 +25,13 @@ impl Store {
         rows: Vec<StatisticsRow>,
         is_restore: bool,
     ) -> Result<Vec<SaveOutcome>, StoreError> {
-        let operations = rows.clone().into_iter().map(Operation::MergeStatistics);
+        let history = self.get_write_history();
+        let operations = rows.iter().cloned().map(|row| match row {
+            StatisticsRow::Outcome(record) if !is_restore => {
+                Operation::MergeStatistics(StatisticsRow::from_outcome(record, history))
+            }
+            row => Operation::MergeStatistics(row),
+        });
         let outcomes = match self.check_history() {
             Err(HistoryError::Behind) if is_restore => self.write_while_behind(operations).await?,
             _ => {
@@ -47,7 +53,7 @@ impl Store {
         }
         self.read_records(move |state| {
             for (row, outcome) in rows.iter().zip(&mut outcomes) {
-                if *outcome == SaveOutcome::Conflict && state.has_higher_revision(row)? {
+                if *outcome == SaveOutcome::Conflict && state.has_later_revision(row)? {
                     *outcome = SaveOutcome::Duplicate;
                 }
             }

@@ -31,6 +31,7 @@ use crate::replica::Replica;
 use crate::report::SaveOutcome;
 use crate::storage::Failure;
 use crate::storage::disputes::DisputeOutcome;
+use crate::storage::restored_reports::RestoredReport;
 use crate::storage::state::State;
 use crate::storage::write_copies::WriteCopy;
 use crate::write_policy::{ChangedRows, CopyContent};
@@ -93,14 +94,14 @@ pub(crate) fn select_copy_operations(
                 selected.push(Operation::AuditRequest(request));
             }
             (CopyContent::Operation, _) => selected.push(operation.clone()),
-            (
-                CopyContent::Report,
-                Operation::Save(report) | Operation::Stage(report) | Operation::Amend(report),
-            ) => selected.push(Operation::Save(report.clone())),
             (CopyContent::Report, _) => {
                 if let ChangedRows::Report(report_id) = policy.changed_rows {
                     let record = state.read_report(report_id.to_owned())?;
-                    selected.extend(record.and_then(|record| record.report.map(Operation::Save)));
+                    let restored = record.and_then(|record| {
+                        let (report, provenance) = (record.report?, record.provenance);
+                        Some(RestoredReport { report, provenance })
+                    });
+                    selected.extend(restored.map(Operation::Restore));
                 }
             }
         }

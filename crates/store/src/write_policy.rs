@@ -25,7 +25,7 @@ pub(crate) enum CopyContent {
     Nothing,
     /// The operation, which is safe to repeat in a later history.
     Operation,
-    /// A save of the resulting report, because a later history may lack the revision that it changed.
+    /// A restore of the resulting report, because a later history may lack the revision that it changed.
     Report,
 }
 
@@ -58,6 +58,10 @@ impl Operation {
             Self::Save(report) | Self::Amend(report) => {
                 let rows = Rows::Report(&report.content.report_id);
                 (Witnessed, Copy::Report, rows)
+            }
+            Self::Restore(restored) => {
+                let rows = Rows::Report(&restored.report.content.report_id);
+                (Witnessed, Copy::Operation, rows)
             }
             // Its commit has the witness.
             Self::Stage(report) => {
@@ -94,7 +98,9 @@ impl Operation {
                 DisputeChange::Delete(_) => (Replicated, Copy::Nothing, Rows::Nothing),
             },
             Self::MergeStatistics(row) => match row {
-                StatisticsRow::Outcome(..) => (Witnessed, Copy::Operation, Rows::Statistics(row)),
+                StatisticsRow::Outcome(..) | StatisticsRow::LaterOutcome { .. } => {
+                    (Witnessed, Copy::Operation, Rows::Statistics(row))
+                }
                 // No client is told of a node's counts.
                 StatisticsRow::Counts { .. } => {
                     (Replicated, Copy::Operation, Rows::Statistics(row))
@@ -115,12 +121,9 @@ impl Operation {
             Self::ChangeApiToken(_) => (Replicated, Copy::Nothing, Rows::ApiTokens),
             Self::RestoreServiceLevel { .. } => (Replicated, Copy::Nothing, Rows::ServiceLevels),
             Self::RestoreAuditEntry(_) => (Witnessed, Copy::Operation, Rows::AuditLog),
-            Self::RestoreChecksum { report_id, .. } => {
-                (Witnessed, Copy::Operation, Rows::Report(report_id))
-            }
             Self::Barrier => (Witnessed, Copy::Nothing, Rows::Nothing),
             Self::RaiseEpoch(_)
-            | Self::DropInheritedApprovals
+            | Self::StartHistory
             | Self::RequestSweep
             | Self::Compact
             | Self::CommitStaged { .. } => (Replicated, Copy::Nothing, Rows::Nothing),

@@ -118,11 +118,22 @@ pub(super) fn build_schemas() -> Value {
         "report_id": reference_schema("ReportId"),
         "revision": describe_type("integer", "A restore spares a higher one, and this one with another expiry."),
         "expires_at_ms": describe_type("integer", "The expiry of that revision, as a Unix time."),
+        "history": describe_type("integer", "The number of losses before the purge. A restore spares a write from after a further one."),
+    });
+    let provenance = json!({
+        "original_checksum": {"type": ["integer", "null"], "description": "Identifies the first revision of an amended report."},
+        "history": describe_type("integer", "The number of losses before the revision was written."),
+    });
+    let rebuild_details = json!({
+        "report_id": reference_schema("ReportId"),
+        "provenance": describe_object(provenance, &[]),
+        "suspensions": {"oneOf": [reference_schema("EncryptedDisputes"), {"type": "null"}]},
     });
     let retracted = json!({"retracted": describe_type("integer", "Number of the request's IDs that are retracted.")});
     json!({
         "RetractionRestore": describe_request(retractions, &["purges"]),
-        "PurgedRevision": describe_request(purge, &[]),
+        "PurgedRevision": describe_request(purge, &["history"]),
+        "RebuildDetails": describe_object(rebuild_details, &[]),
         "RetractionRestoreReceipt": describe_object(retracted, &[]),
         "ServiceLevel": describe_request(service_level, &[]),
         "ServiceLevelRestore": describe_request(restore, &[]),

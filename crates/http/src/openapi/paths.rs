@@ -223,6 +223,11 @@ fn build_report_paths() -> Value {
             "Also return the strings with which a restore needs no OPRF.",
             json!({"type": "boolean"}),
         ),
+        describe_parameter(
+            "rebuild",
+            "Also return the details that `import --rebuild` needs.",
+            json!({"type": "boolean"}),
+        ),
     ]);
     let export = Operation::new("exportReports", "List the member's reports in ID order")
         .with_approval()

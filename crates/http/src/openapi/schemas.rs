@@ -308,6 +308,7 @@ fn build_report_schemas() -> Value {
             "type": "array", "items": {"type": "string"},
             "description": "In an export with `token_proofs=true`, one opaque string for each report.",
         },
+        "rebuild_details": describe_array("RebuildDetails"),
         "reports": describe_array("ReportRecord"),
         "retracted_ids": describe_array("ReportId"),
         "purges": describe_array("PurgedRevision"),
@@ -333,7 +334,7 @@ fn build_report_schemas() -> Value {
             json!({"state": allow_null(describe_enum(&["live", "expired", "retracted"]))}),
             &[],
         ),
-        "ReportPage": describe_object(page, &["token_proofs", "purges"]),
+        "ReportPage": describe_object(page, &["token_proofs", "rebuild_details", "purges"]),
     })
 }
 

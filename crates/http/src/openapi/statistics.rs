@@ -126,6 +126,10 @@ pub(super) fn build_schemas() -> Value {
         "StatisticsRow": {"oneOf": [
             describe_request(json!({"counts": describe_request(counts_row, &[])}), &[]),
             describe_request(json!({"outcome": reference_schema("OutcomeRecord")}), &[]),
+            describe_request(json!({"later_outcome": describe_request(json!({
+                "record": reference_schema("OutcomeRecord"),
+                "history": describe_type("integer", "The number of losses before the correction."),
+            }), &[])}), &[]),
         ]},
         "StatisticsPage": describe_object(page, &[]),
         "StatisticsRestore": describe_request(json!({"rows": describe_nonempty_array("StatisticsRow", MAX_BATCH_OUTCOMES)}), &[]),

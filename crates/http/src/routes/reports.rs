@@ -1,6 +1,7 @@
 //! The `/v1/reports` routes, `POST /v1/report-searches` and `POST /v1/retraction-restores`.
 
 mod changes;
+mod rebuild_details;
 pub(super) mod recent;
 mod staging;
 
@@ -364,10 +365,13 @@ impl<B: MemberBackend> ReportRoutes<B> {
         caller
             .check_approval(&*self.backend, ApprovalAction::Export, None)
             .await?;
-        let [after, limit, _, _] =
-            parse_parameters(uri, ["after", "limit", "unverified", "token_proofs"])?;
+        let [after, limit, _, _, _] = parse_parameters(
+            uri,
+            ["after", "limit", "unverified", "token_proofs", "rebuild"],
+        )?;
         let allows_unverified = parse_flag(uri, "unverified")?;
         let has_proofs = parse_flag(uri, "token_proofs")?;
+        let is_for_rebuild = parse_flag(uri, "rebuild")?;
         let after = validate_after(after)?;
         let limit = parse_integer("limit", limit, 1..=MAX_PAGE_REPORTS as u64)?;
         let limit = limit.map_or(MAX_PAGE_REPORTS, |limit| limit as usize);
@@ -384,8 +388,13 @@ impl<B: MemberBackend> ReportRoutes<B> {
             true => self.backend.prove_tokens(&saved).await?,
             false => Vec::new(),
         };
+        let rebuild_details = match is_for_rebuild {
+            true => self.list_rebuild_details(&saved).await?,
+            false => Vec::new(),
+        };
         Ok(create_json_response(&ReportPage {
             token_proofs,
+            rebuild_details,
             ..build_page(saved)
         }))
     }
@@ -487,6 +496,7 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
         purges: Vec::new(),
         next_after,
         token_proofs: Vec::new(),
+        rebuild_details: Vec::new(),
     };
     for SavedReport {
         report_id,
@@ -496,6 +506,7 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
         service_levels,
         suspended_identifiers,
         purge,
+        provenance: _,
     } in saved
     {
         page.purges.extend(purge);

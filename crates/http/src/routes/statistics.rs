@@ -96,10 +96,11 @@ fn validate_rows(field: &str, rows: Vec<StatisticsRow>) -> Result<Vec<Statistics
         );
         return Err(FieldError::new(field, cause));
     }
-    let validate_row = |(index, row)| match row {
-        StatisticsRow::Outcome(record) => (record.validate().map(StatisticsRow::Outcome))
+    let validate_row = |(index, row): (_, StatisticsRow)| match row.get_outcome() {
+        Some((record, history)) => (record.clone().validate())
+            .map(|record| StatisticsRow::from_outcome(record, history))
             .map_err(|error| error.with_parent(&format!("{field}[{index}]"))),
-        counts => Ok(counts),
+        None => Ok(row),
     };
     rows.into_iter().enumerate().map(validate_row).collect()
 }

@@ -238,6 +238,7 @@ impl MemberBackend for MockBackend {
                         service_levels: Vec::new(),
                         suspended_identifiers: Vec::new(),
                         purge: None,
+                        provenance: Default::default(),
                     },
                 );
                 ReportOutcome::Created
@@ -266,6 +267,7 @@ impl MemberBackend for MockBackend {
             service_levels: Vec::new(),
             suspended_identifiers: Vec::new(),
             purge: None,
+            provenance: Default::default(),
         };
         let entry = saved.entry(report_id.into()).or_insert(tombstone);
         entry.state = state;

@@ -33,6 +33,10 @@ pub enum Field {
     Level,
     /// The revision in an export, which only a rebuild saves.
     Revision,
+    /// The [`nilhaven_api::Provenance`] in an export, which only a rebuild saves.
+    Provenance,
+    /// The encrypted disputes in an export, which only a rebuild saves.
+    Suspensions,
     /// The role of the row's identifiers.
     Role,
     /// With [`Self::AccountNumber`], a `uk_account`.
@@ -65,6 +69,8 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     ("report_level", Field::Level),
     ("identifier_role", Field::Role),
     ("report_revision", Field::Revision),
+    ("report_provenance", Field::Provenance),
+    ("report_suspensions", Field::Suspensions),
     ("sort_code", Field::SortCode),
     ("routing_number", Field::RoutingNumber),
     ("ifsc", Field::Ifsc),

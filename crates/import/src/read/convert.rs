@@ -351,6 +351,16 @@ impl RowValues {
 }
 
 impl RowGroup {
+    /// Parses the value of `field`, for which the first row that has one counts.
+    pub fn parse_value<T>(
+        &self,
+        field: super::Field,
+        parse: fn(&str) -> Result<T, &'static str>,
+    ) -> Result<Option<T>, Vec<Rejection>> {
+        let mut values = (self.rows.iter()).map(|row| row.values.parse_value(field, parse));
+        (values.find_map(Result::transpose).transpose()).map_err(|cause| self.reject_rows(&cause))
+    }
+
     /// Returns the group's report, or one rejection for each row. Without `skip_invalid` a report
     /// is never saved in part, because the corrected report would then conflict with it.
     pub(crate) fn convert(&self, options: &ReadOptions) -> Result<ParsedReport, Vec<Rejection>> {

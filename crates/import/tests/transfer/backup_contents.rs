@@ -64,7 +64,7 @@ async fn restore_statistics(
     let results = vec![ReportOutcome::Created; restore.rows.len()];
     let outcomes = &mut member.lock().contents.outcomes;
     for row in restore.rows {
-        if let StatisticsRow::Outcome(record) = row {
+        if let StatisticsRow::Outcome(record) | StatisticsRow::LaterOutcome { record, .. } = row {
             let key = record.query_id.as_u128();
             if (outcomes.get(&key)).is_none_or(|saved| saved.revision < record.revision) {
                 outcomes.insert(key, record);

@@ -97,11 +97,20 @@ async fn save_batch(
         member.is_behind = member.is_replacement_behind;
     }
     member.received_count += batch.reports.len();
+    let mut proofs = batch.token_proofs.iter();
     let save_report = |report: ReportRequest| {
+        let (_, provenance) = Provenance::split_token_proof(proofs.next().map_or("", |text| text));
+        let is_other_report = |saved: &ReportRequest| {
+            let checksum = || saved.validate().unwrap().compute_checksum(true);
+            saved.revision == FIRST_REVISION
+                && (provenance.original_checksum).is_some_and(|original| original != checksum())
+        };
         let report_id = report.report_id.clone();
         let outcome = match member.reports.get(&report_id) {
             Some(Some(saved)) if *saved == report => ReportOutcome::Duplicate,
-            Some(Some(saved)) if saved.revision >= report.revision => ReportOutcome::Conflict,
+            Some(Some(saved)) if saved.revision >= report.revision || is_other_report(saved) => {
+                ReportOutcome::Conflict
+            }
             Some(None) => ReportOutcome::Retracted,
             _ => {
                 member.saved_versions.push(report.clone());
@@ -241,6 +250,7 @@ async fn list_reports(
         purges: Vec::new(),
         next_after: None,
         token_proofs: Vec::new(),
+        rebuild_details: Vec::new(),
     };
     let reports = member.lock().reports.clone().into_iter();
     for (report_id, report) in reports.filter(|(id, _)| id.as_str() > after).take(700) {

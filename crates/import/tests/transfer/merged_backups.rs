@@ -14,6 +14,17 @@ fn create_report_line(report_id: &str, device: &str, revision: u64) -> Value {
     json!({"report": report})
 }
 
+/// Adds the provenance that backup version 4 has. `original` is the line of the first revision.
+fn add_provenance(mut line: Value, original: &Value, history: u32) -> Value {
+    let original: ReportRequest = serde_json::from_value(original["report"].clone()).unwrap();
+    let provenance = Provenance {
+        original_checksum: Some(original.validate().unwrap().compute_checksum(true)),
+        history,
+    };
+    line["report"]["token_proof"] = provenance.to_string().into();
+    line
+}
+
 /// Writes one plaintext file for each history ID and its lines.
 fn write_directory(version: u32, files: &[(&str, Vec<Value>)]) -> TempDir {
     let (directory, mut ids) = (TempDir::new().unwrap(), Vec::new());
@@ -48,7 +59,7 @@ async fn every_history_contributes_and_no_replaced_or_retracted_content_is_ever_
         json!({"api_tokens": {"owner": "", "tokens": [token]}})
     };
     let first = ["amended-again", "amendment-lost", "retracted"];
-    let files = [
+    let mut files = [
         (
             "0",
             first.map(|id| create_report_line(id, "first", 1)).into(),
@@ -79,6 +90,12 @@ async fn every_history_contributes_and_no_replaced_or_retracted_content_is_ever_
         ),
     ];
     for version in [3, 4] {
+        if version == 4 {
+            let (original, lines) = (files[0].1[0].clone(), &mut files[2].1);
+            lines[1] = add_provenance(lines[1].take(), &original, 1);
+            let row = StatisticsRow::from_outcome(create_outcome(2, "legitimate", 2), 1);
+            lines[4] = json!({"statistics": {"rows": [row]}});
+        }
         let (directory, (client, member)) =
             (write_directory(version, &files), start_member().await);
         let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
@@ -114,16 +131,56 @@ async fn the_later_history_keeps_an_id_that_both_have_used() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the reused ID is no conflict")]
-async fn known_issue_a_later_history_reuses_the_id_of_a_report_whose_first_revision_no_file_has() {
+async fn a_later_history_keeps_the_id_of_a_report_whose_first_revision_no_file_has() {
+    let original = create_report_line("a", "original", 1);
+    let amended = add_provenance(create_report_line("a", "abandoned", 2), &original, 0);
     let files = [
-        ("0", vec![create_report_line("a", "abandoned", 2)]),
+        ("0", vec![create_report_line("b", "other", 1)]),
+        ("0", vec![amended]),
         ("1", vec![create_report_line("a", "kept", 1)]),
     ];
-    let (directory, (client, _member)) = (write_directory(4, &files), start_member().await);
-    let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
-    let conflicts = summary.unwrap().first_conflicts;
-    assert!(conflicts == ["a"], "the reused ID is no conflict");
+    // The member decides on an amendment in the first file, and the restore on a later one.
+    for files in [&files[1..], &files] {
+        let (directory, (client, member)) = (write_directory(4, files), start_member().await);
+        let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
+        assert_eq!(summary.unwrap().first_conflicts, ["a"]);
+        assert_eq!(
+            member.lock().reports["a"].as_ref().unwrap().identifiers[0].value,
+            "kept"
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_older_backup_that_the_follower_has_recorded_replaces_no_revision() {
+    let create_lines = |device, revision| {
+        let row = StatisticsRow::Outcome(create_outcome(1, "fraud", revision));
+        vec![
+            create_report_line("a", device, revision),
+            json!({"statistics": {"rows": [row]}}),
+        ]
+    };
+    let files = [
+        ("0", create_lines("kept", 3)),
+        ("1", create_lines("older", 2)),
+    ];
+    let (directory, (client, member)) = (write_directory(4, &files), start_member().await);
+    let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {})
+        .await
+        .unwrap();
+    assert_eq!(
+        (summary.reports.conflicts, summary.outcome_conflicts),
+        (0, 0)
+    );
+    let member = member.lock();
+    assert_eq!(member.reports["a"].as_ref().unwrap().revision, 3);
+    assert!(
+        member
+            .contents
+            .outcomes
+            .values()
+            .eq([&create_outcome(1, "fraud", 3)])
+    );
 }
 
 #[tokio::test]

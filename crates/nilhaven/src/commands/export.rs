@@ -63,7 +63,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
 fn warn_of_suspensions(summary: ExportSummary) {
     if summary.suspended_count > 0 {
         eprintln!(
-            "warning: disputes suspend identifiers in {} of the reports; a store that is rebuilt from this export flags them again, and one that is restored from `nilhaven backup` does not",
+            "warning: disputes suspend identifiers in {} of the reports; only `nilhaven import --rebuild` at this member keeps that, and any other import of this export flags them",
             summary.suspended_count
         );
     }

@@ -472,8 +472,7 @@ fn audit_log_survives_a_restore_onto_empty_disks() {
 }
 
 #[test]
-#[should_panic(expected = "the restore reports a conflict")]
-fn known_issue_backup_from_before_an_amendment_restores_after_a_rebuild() {
+fn backup_from_before_an_amendment_restores_after_a_rebuild() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     let directory = TestDirectory::create();
     let [backup, export] =
@@ -490,10 +489,7 @@ fn known_issue_backup_from_before_an_amendment_restores_after_a_rebuild() {
     wait_for_cause(&cluster, BEHIND);
     run_command(&cluster, &["import", "--rebuild", &export]).unwrap();
     run_command(&cluster, &["accept-loss"]).unwrap();
-    if let Err(output) = run_command(&cluster, &["restore", &backup]) {
-        assert!(output.contains("has other content"), "{output}");
-        panic!("the restore reports a conflict");
-    }
+    run_command(&cluster, &["restore", &backup]).unwrap();
 }
 
 #[test]
@@ -517,8 +513,7 @@ fn dispute_is_listed_again_if_its_report_returns_after_the_loss_is_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "the rebuild has ended the suspension")]
-fn known_issue_suspension_outlasts_a_rebuild_from_an_export() {
+fn suspension_outlasts_a_rebuild_from_an_export() {
     let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
     let export = directory.join("reports.csv").display().to_string();
     cluster.save_report(NODES[0], "case-1", &["mule"]);
@@ -538,4 +533,32 @@ fn known_issue_suspension_outlasts_a_rebuild_from_an_export() {
         report.json["state"], "suspended",
         "the rebuild has ended the suspension"
     );
+    run_command(&cluster, &["dispute", "uphold", id]).unwrap();
+    let report = cluster.send_until_available(NODES[0], "GET", "/v1/reports/case-1", "");
+    assert_eq!(report.json["state"], "live");
+}
+
+#[test]
+fn restore_keeps_a_report_that_reuses_the_id_of_a_lost_one() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let directory = TestDirectory::create();
+    let backup = directory.join("backup").display().to_string();
+    cluster.save_report(NODES[0], "case-1", &["mule"]);
+    run_command(
+        &cluster,
+        &["report", "amend", "case-1", "--add=device:second-mule"],
+    )
+    .unwrap();
+    run_command(&cluster, &["backup", &backup]).unwrap();
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+    run_command(&cluster, &["accept-loss"]).unwrap();
+    cluster.save_report(NODES[0], "case-1", &["later-mule"]);
+    let output = run_command(&cluster, &["restore", &backup]).unwrap_err();
+    assert!(
+        output.contains("has other content under 1 report"),
+        "{output}"
+    );
+    let report = cluster.send_until_available(NODES[0], "GET", "/v1/reports/case-1", "");
+    assert_eq!(report.json["identifiers"][0]["value"], "later-mule");
 }

@@ -337,8 +337,8 @@ impl MemberBackend for Node {
         reports: Vec<ValidReport>,
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let path = self.select_write_path(false).await?;
-        self.tokenize_and_save(reports, &[], convert_allowance(allowance), path)
+        self.check_history_for_write(false).await?;
+        self.tokenize_and_save(reports, convert_allowance(allowance))
             .await
     }
 
@@ -362,12 +362,8 @@ impl MemberBackend for Node {
         token_proofs: Vec<String>,
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let path = self.select_write_path(true).await?;
-        let checksums = super::token_proofs::list_checksums(&reports, &token_proofs);
-        let allowance = convert_allowance(allowance);
-        let outcomes = (self.tokenize_and_save(reports, &token_proofs, allowance, path)).await?;
-        (self.store.restore_checksums(checksums).await).map_err(convert_write_error)?;
-        Ok(outcomes)
+        self.check_history_for_write(true).await?;
+        (self.tokenize_and_restore(reports, &token_proofs, convert_allowance(allowance))).await
     }
 
     async fn prove_tokens(&self, saved: &[SavedReport]) -> Result<Vec<String>, Unavailable> {
@@ -383,7 +379,7 @@ impl MemberBackend for Node {
         &self,
         restore: nilhaven_api::AuditRestore,
     ) -> Result<bool, ReportError> {
-        self.select_write_path(true).await?;
+        self.check_history_for_write(true).await?;
         if restore.owner != self.token_backups.owner {
             return Ok(false);
         }
@@ -428,7 +424,8 @@ impl MemberBackend for Node {
         &self,
         report_id: &str,
     ) -> Result<Option<SavedReport>, Unavailable> {
-        (self.select_write_path(true).await).map_err(|error| Unavailable(error.to_string()))?;
+        (self.check_history_for_write(true).await)
+            .map_err(|error| Unavailable(error.to_string()))?;
         let record = self.store.get_report(report_id).await;
         Ok(record
             .map_err(convert_read_error)?
@@ -436,7 +433,7 @@ impl MemberBackend for Node {
     }
 
     async fn amend_report(&self, report: ValidReport) -> Result<ReportOutcome, ReportError> {
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         self.tokenize_and_amend(report).await
     }
 
@@ -444,12 +441,12 @@ impl MemberBackend for Node {
         &self,
         changes: Vec<nilhaven_api::LevelChange>,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         (self.store.change_levels(changes).await).map_err(convert_write_error)
     }
 
     async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         convert_retraction(self.store.retract_report(report_id).await)
     }
 
@@ -457,7 +454,7 @@ impl MemberBackend for Node {
         &self,
         levels: Vec<(String, NormalizedIdentifier, u8)>,
     ) -> Result<bool, ReportError> {
-        self.select_write_path(true).await?;
+        self.check_history_for_write(true).await?;
         (self.store.restore_service_levels(levels).await).map_err(convert_write_error)
     }
 
@@ -489,11 +486,23 @@ impl MemberBackend for Node {
         })
     }
 
+    async fn back_up_suspensions(
+        &self,
+        report_ids: Vec<String>,
+    ) -> Result<Vec<Option<nilhaven_api::EncryptedDisputes>>, Unavailable> {
+        let pages = self.store.back_up_suspensions(report_ids).await;
+        let (keys, owner) = (&self.storage_keys, &self.token_backups.owner);
+        let encrypt_page = |page: Option<Vec<u8>>| Some(encrypt_disputes(keys, owner, &page?));
+        Ok(Vec::from_iter(
+            (pages.map_err(convert_read_error)?.into_iter()).map(encrypt_page),
+        ))
+    }
+
     async fn restore_disputes(
         &self,
         disputes: nilhaven_api::EncryptedDisputes,
     ) -> Result<bool, ReportError> {
-        self.select_write_path(true).await?;
+        self.check_history_for_write(true).await?;
         let owner = &self.token_backups.owner;
         let Some(page) = decrypt_disputes(&self.storage_keys, owner, &disputes) else {
             return Ok(false);
@@ -503,7 +512,7 @@ impl MemberBackend for Node {
     }
 
     async fn restore_retractions(&self, report_ids: Vec<String>) -> Result<(), ReportError> {
-        self.select_write_path(true).await?;
+        self.check_history_for_write(true).await?;
         let result = self.store.restore_retractions(report_ids).await;
         result.map(drop).map_err(convert_write_error)
     }
@@ -512,7 +521,7 @@ impl MemberBackend for Node {
         &self,
         purges: Vec<nilhaven_api::PurgedRevision>,
     ) -> Result<usize, ReportError> {
-        self.select_write_path(true).await?;
+        self.check_history_for_write(true).await?;
         (self.store.restore_purges(purges).await).map_err(convert_write_error)
     }
 
@@ -560,7 +569,7 @@ impl MemberBackend for Node {
     ) -> Result<(u64, Option<PurgeCursor>), ReportError> {
         let proven_ms = self.agreed_clock.read_proven_unix_ms().await;
         let proven_ms = proven_ms.map_err(convert_write_error)?;
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         self.store
             .purge_reports(before_ms, proven_ms, after)
             .await
@@ -574,7 +583,7 @@ impl MemberBackend for Node {
     }
 
     async fn request_compaction(&self) -> Result<u64, ReportError> {
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         self.store
             .request_compaction()
             .await
@@ -582,7 +591,7 @@ impl MemberBackend for Node {
     }
 
     async fn request_rescoring(&self) -> Result<u64, ReportError> {
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         self.store
             .request_rescoring()
             .await
@@ -608,7 +617,7 @@ impl MemberBackend for Node {
         &self,
         through: AuditPosition,
     ) -> Result<Option<AuditPosition>, ReportError> {
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         (self.store.prune_audit_log(through).await).map_err(convert_write_error)
     }
 

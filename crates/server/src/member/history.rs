@@ -14,15 +14,6 @@ use nilhaven_store::{HistoryError, StoreError};
 use super::node::Node;
 use crate::clock::read_monotonic;
 
-/// Where a write goes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum WritePath {
-    /// It is acknowledged once it is published.
-    Published,
-    /// It refills a store that is behind, and counts once the loss is accepted.
-    Restore,
-}
-
 /// Returns whether release 0.2.0 can have published a manifest that lists `member`. It is the last
 /// release whose consortia have normalization version 1, and has only format 1.
 pub fn may_have_run_release_0_2_0(manifest_dir: &Path, member: MemberId) -> anyhow::Result<bool> {
@@ -95,10 +86,10 @@ impl Node {
     }
 
     /// Refuses a write that the store would refuse, before it uses any quota.
-    pub async fn select_write_path(&self, is_restore: bool) -> Result<WritePath, ReportError> {
+    pub async fn check_history_for_write(&self, is_restore: bool) -> Result<(), ReportError> {
         match self.store.wait_for_history_check().await {
-            Ok(()) => Ok(WritePath::Published),
-            Err(HistoryError::Behind) if is_restore => Ok(WritePath::Restore),
+            Ok(()) => Ok(()),
+            Err(HistoryError::Behind) if is_restore => Ok(()),
             Err(error) => Err(ReportError::NotSaved(error.to_string())),
         }
     }

@@ -3,16 +3,15 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use nilhaven_api::{Identifier, ReportOutcome, ReportState, ValidReport};
+use nilhaven_api::{Identifier, Provenance, ReportOutcome, ReportState, ValidReport};
 use nilhaven_crypto::Token;
 use nilhaven_http::{ReportError, SavedReport};
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_protocol::message::{Allowance, Rejection};
 
-use nilhaven_store::{ReportRecord, StoreError, StoredReport, Unavailability};
+use nilhaven_store::{ReportRecord, RestoredReport, StoreError, StoredReport, Unavailability};
 use tokio::time::{Instant, sleep};
 
-use crate::member::history::WritePath;
 use crate::member::node::Node;
 use crate::member::token_proofs::list_proven_tokens;
 
@@ -35,16 +34,32 @@ impl Node {
     pub async fn tokenize_and_save(
         &self,
         reports: Vec<ValidReport>,
-        token_proofs: &[String],
         allowance: Allowance,
-        path: WritePath,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         let write = |reports| async move {
             match allowance {
-                _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
                 Allowance::Live | Allowance::Background => self.store.save_reports(reports).await,
                 Allowance::Import => self.store.import_reports(reports).await,
             }
+        };
+        self.tokenize_and_write(reports, &[], allowance, write)
+            .await
+    }
+
+    /// Like [`Self::tokenize_and_save`], for reports from a backup or an export.
+    pub async fn tokenize_and_restore(
+        &self,
+        reports: Vec<ValidReport>,
+        token_proofs: &[String],
+        allowance: Allowance,
+    ) -> Result<Vec<ReportOutcome>, ReportError> {
+        let write = |reports: Vec<StoredReport>| {
+            let mut texts = token_proofs.iter();
+            let restored = reports.into_iter().map(|report| RestoredReport {
+                report,
+                provenance: Provenance::split_token_proof(texts.next().map_or("", |text| text)).1,
+            });
+            self.store.restore_reports(Vec::from_iter(restored))
         };
         self.tokenize_and_write(reports, token_proofs, allowance, write)
             .await
@@ -188,5 +203,6 @@ pub fn convert_record(store: &nilhaven_store::Store, mut record: ReportRecord) -
         state: record.state,
         suspended_identifiers,
         purge: record.purge,
+        provenance: record.provenance,
     }
 }

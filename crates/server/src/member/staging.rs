@@ -32,7 +32,7 @@ impl Node {
         reports: Vec<ValidReport>,
     ) -> Result<(Vec<ReportOutcome>, Vec<StagedPosition>), ReportError> {
         // Both refuse a batch before it uses any of the import budget.
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         (self.store.wait_for_staging_capacity().await).map_err(convert_write_error)?;
         let write = |reports| self.store.stage_reports(reports);
         let (outcomes, positions) =
@@ -49,7 +49,7 @@ impl Node {
     ) -> Result<bool, ReportError> {
         let positions: Option<_> = positions.iter().map(parse_position).collect();
         let positions = positions.ok_or(ReportError::StagedBatchesLost)?;
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         (self.store.commit_staged_reports(positions).await).map_err(convert_write_error)
     }
 }

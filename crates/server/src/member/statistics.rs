@@ -114,7 +114,7 @@ impl StatisticsBackend for Node {
         rows: Vec<StatisticsRow>,
         is_restore: bool,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        self.select_write_path(is_restore).await?;
+        self.check_history_for_write(is_restore).await?;
         (self.store.save_statistics_rows(rows, is_restore).await).map_err(convert_write_error)
     }
 

@@ -2,11 +2,11 @@
 
 use hex::FromHex;
 use nilhaven_api::limits::MAX_REPORT_IDENTIFIERS;
-use nilhaven_api::{CHECKSUM_SEPARATOR, FIRST_REVISION, ValidReport};
+use nilhaven_api::{Provenance, ValidReport};
 use nilhaven_crypto::Token;
 use nilhaven_crypto::token_proof::{PROOF_BYTES, TokenProofKey};
 use nilhaven_http::SavedReport;
-use nilhaven_store::{BackupDetails, Store, StoreError};
+use nilhaven_store::{CanonicalForms, Store, StoreError};
 
 /// Bounds the work for one identifier. Each has at most two proofs.
 const MAX_PROOF_COUNT: usize = 2 * MAX_REPORT_IDENTIFIERS;
@@ -17,60 +17,41 @@ pub async fn prove_tokens(
     key: &TokenProofKey,
     saved: &[SavedReport],
 ) -> Result<Vec<String>, StoreError> {
-    let reports =
-        || (saved.iter()).filter_map(|saved| Some((saved.report.as_ref()?, &saved.tokens)));
-    let has_details = |report: &ValidReport| {
-        report.revision > FIRST_REVISION
-            || (report.identifiers.iter()).any(|form| form.resolve_device_form().is_some())
+    let reports = || (saved.iter()).filter_map(|saved| Some((saved.report.as_ref()?, saved)));
+    let has_other_forms = |report: &ValidReport| {
+        (report.identifiers.iter()).any(|form| form.resolve_device_form().is_some())
     };
-    let report_ids = reports().filter(|(report, _)| has_details(report));
+    let report_ids = reports().filter(|(report, _)| has_other_forms(report));
     let report_ids = Vec::from_iter(report_ids.map(|(report, _)| report.report_id.clone()));
-    let mut details = match report_ids.is_empty() {
+    let mut forms = match report_ids.is_empty() {
         true => Vec::new().into_iter(),
-        false => store.read_backup_details(report_ids).await?.into_iter(),
+        false => store.read_canonical_forms(report_ids).await?.into_iter(),
     };
-    let proofs = reports().map(|(report, tokens)| {
-        let details = has_details(report).then(|| details.next()).flatten();
-        format_proofs(key, report, tokens, details.unwrap_or_default())
+    let proofs = reports().map(|(report, saved)| {
+        let forms = has_other_forms(report).then(|| forms.next()).flatten();
+        let forms = forms.unwrap_or_default();
+        format_proofs(key, report, &saved.tokens, forms, saved.provenance)
     });
     Ok(proofs.collect())
 }
 
 /// Returns the proofs of the identifiers and then of their canonical forms, which a restore sends,
-/// concatenated and in hexadecimal. The original checksum follows them.
+/// concatenated and in hexadecimal. `provenance` follows them.
 fn format_proofs(
     key: &TokenProofKey,
     report: &ValidReport,
     tokens: &[String],
-    details: BackupDetails,
+    canonical_forms: CanonicalForms,
+    provenance: Provenance,
 ) -> String {
     let reported = (report.identifiers.iter().zip(tokens)).filter_map(|(identifier, token)| {
         Some((identifier, Token(FromHex::from_hex(token).ok()?)))
     });
-    let canonical =
-        (details.canonical_forms.iter()).map(|(identifier, token)| (identifier, *token));
+    let canonical = (canonical_forms.iter()).map(|(identifier, token)| (identifier, *token));
     let proofs = (reported.chain(canonical))
         .map(|(identifier, token)| key.create_proof(identifier.as_bytes(), token));
     let proofs = hex::encode(Vec::from_iter(proofs).as_flattened());
-    match details.original_checksum {
-        Some(checksum) => format!("{proofs}{CHECKSUM_SEPARATOR}{checksum:08x}"),
-        None => proofs,
-    }
-}
-
-/// Returns the ID and the original checksum of each of `reports` whose string in `token_proofs` has one.
-pub fn list_checksums(reports: &[ValidReport], token_proofs: &[String]) -> Vec<(String, u32)> {
-    let checksums = reports
-        .iter()
-        .zip(token_proofs)
-        .filter_map(|(report, text)| {
-            let (_, checksum) = text.split_once(CHECKSUM_SEPARATOR)?;
-            Some((
-                report.report_id.clone(),
-                u32::from_str_radix(checksum, 16).ok()?,
-            ))
-        });
-    checksums.collect()
+    format!("{proofs}{provenance}")
 }
 
 /// Returns the token of each identifier of `reports`, if the report's string in `token_proofs` proves one.
@@ -82,7 +63,7 @@ pub fn list_proven_tokens(
     let mut tokens = Vec::new();
     for (report_index, report) in reports.iter().enumerate() {
         let bytes = (token_proofs.get(report_index))
-            .and_then(|text| hex::decode(text.split(CHECKSUM_SEPARATOR).next()?).ok());
+            .and_then(|text| hex::decode(Provenance::split_token_proof(text).0).ok());
         let (proofs, _) = bytes
             .as_deref()
             .unwrap_or_default()
@@ -127,7 +108,13 @@ mod tests {
             [1, 2].map(|byte| Token([byte; 16])),
         );
         let token_texts = tokens.map(|token| hex::encode(token.0));
-        let proof = format_proofs(&key, &report, &token_texts, BackupDetails::default());
+        let proof = format_proofs(
+            &key,
+            &report,
+            &token_texts,
+            Vec::new(),
+            Provenance::default(),
+        );
         let reports = [
             report.clone(),
             create_report(["d-1", "d-3"]),
@@ -151,16 +138,23 @@ mod tests {
             [create_report(["d-2", "d-3"])],
         );
         let tokens = [1, 2, 3].map(|byte| Token([byte; 16]));
-        let details = BackupDetails {
-            canonical_forms: vec![(restored[0].identifiers[1].clone(), tokens[2])],
+        let forms = vec![(restored[0].identifiers[1].clone(), tokens[2])];
+        let provenance = Provenance {
             original_checksum: Some(7),
+            history: 2,
         };
         let token_texts = tokens.map(|token| hex::encode(token.0));
-        let proofs = [format_proofs(&key, &exported, &token_texts[..2], details)];
+        let proofs = [format_proofs(
+            &key,
+            &exported,
+            &token_texts[..2],
+            forms,
+            provenance,
+        )];
         assert_eq!(
             list_proven_tokens(&key, &restored, &proofs),
             [Some(tokens[1]), Some(tokens[2])]
         );
-        assert_eq!(list_checksums(&restored, &proofs), [("case".to_owned(), 7)]);
+        assert_eq!(Provenance::split_token_proof(&proofs[0]).1, provenance);
     }
 }

@@ -76,7 +76,7 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
                 report_tags: vec![[2; 8]],
             },
         })),
-        Operation::DropInheritedApprovals,
+        Operation::StartHistory,
     ];
     let membership = Membership::new_with_defaults(vec![[raft_id].into()], []);
     let meta = SnapshotMeta {

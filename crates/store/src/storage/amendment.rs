@@ -7,19 +7,29 @@ use std::io;
 use nilhaven_api::{FIRST_REVISION, LevelChange};
 use nilhaven_crypto::Token;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::schema::{
     Record, create_aged_levels_key, create_checksum_key, create_former_tokens_key,
 };
 use super::search::list_search_keys;
-use super::state::State;
 use super::transaction::Transaction;
 use crate::codec::{decode, encode};
 use crate::report::{ReportState, SaveOutcome, StoredReport};
 
-impl State {
-    pub(crate) fn read_original_checksum(&self, report_id: &str) -> io::Result<Option<u32>> {
-        self.read_value(&create_checksum_key(report_id))
+/// The row by which a store recognizes the first revision of an amended report.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ChecksumRow {
+    pub checksum: u32,
+    /// Whether it is that of a later revision, which has the first one's content if release 0.6.0
+    /// changed only its level, but not if a backup of that release has restored it.
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    pub is_assumed: bool,
+}
+
+impl ChecksumRow {
+    pub(super) fn get_certain_checksum(self) -> Option<u32> {
+        (!self.is_assumed).then_some(self.checksum)
     }
 }
 
@@ -44,7 +54,8 @@ impl Transaction<'_> {
                 Ok(SaveOutcome::Conflict)
             }
             Ordering::Greater => {
-                self.replace_report(saved, record.state, report)?;
+                let history = record.history.max(self.progress.write_history);
+                self.replace_report((saved, record.state), report, history)?;
                 Ok(SaveOutcome::Amended)
             }
         }
@@ -60,10 +71,10 @@ impl Transaction<'_> {
         let is_duplicate = match report.content.revision {
             revision if revision == saved.content.revision => has_same_content,
             FIRST_REVISION => match self.read_checksum(&report.content.report_id)? {
-                Some(checksum) => {
+                Some(ChecksumRow { checksum, .. }) => {
                     // Release 0.6.0 left the level out.
                     [true, false]
-                        .map(|has_level| report.compute_checksum(has_level))
+                        .map(|has_level| report.content.compute_checksum(has_level))
                         .contains(&checksum)
                         || (has_same_content && report.content.level == saved.content.level)
                 }
@@ -83,20 +94,7 @@ impl Transaction<'_> {
         })
     }
 
-    /// Returns whether the report has gained `checksum`, because it is amended and had none.
-    pub(super) fn restore_checksum(&mut self, report_id: &str, checksum: u32) -> io::Result<bool> {
-        let report = self
-            .read_record(report_id)?
-            .and_then(|record| record.report);
-        let is_missing = report.is_some_and(|report| report.content.revision > FIRST_REVISION)
-            && self.read_checksum(report_id)?.is_none();
-        if is_missing {
-            (self.pending_rows).insert(create_checksum_key(report_id), Some(encode(&checksum)));
-        }
-        Ok(is_missing)
-    }
-
-    fn read_checksum(&self, report_id: &str) -> io::Result<Option<u32>> {
+    pub(super) fn read_checksum(&self, report_id: &str) -> io::Result<Option<ChecksumRow>> {
         self.read_value(&create_checksum_key(report_id))
     }
 
@@ -133,18 +131,19 @@ impl Transaction<'_> {
                 let mut amended = saved.clone();
                 amended.content.revision = change.revision;
                 amended.content.level = change.level;
-                self.replace_report(saved, record.state, &amended)?;
+                let history = record.history.max(self.progress.write_history);
+                self.replace_report((saved, record.state), &amended, history)?;
                 Ok(SaveOutcome::Amended)
             }
         }
     }
 
-    /// Replaces `saved`, which is in `saved_state`, with `amended`.
+    /// Replaces `saved`, which is in `saved_state`, with `amended`, which a client has written in `history`.
     pub(super) fn replace_report(
         &mut self,
-        saved: &StoredReport,
-        saved_state: ReportState,
+        (saved, saved_state): (&StoredReport, ReportState),
         amended: &StoredReport,
+        history: u32,
     ) -> io::Result<()> {
         // Hiding the new identifiers would leave neither revision counting in full.
         self.is_staging = false;
@@ -161,7 +160,10 @@ impl Transaction<'_> {
         if (is_original || is_content_replaced) && self.read_checksum(report_id)?.is_none() {
             self.pending_rows.insert(
                 create_checksum_key(report_id),
-                Some(encode(&saved.compute_checksum(is_original))),
+                Some(encode(&ChecksumRow {
+                    checksum: saved.content.compute_checksum(is_original),
+                    is_assumed: !is_original,
+                })),
             );
         }
         self.delete_expiry_entry(&saved.content);
@@ -171,13 +173,7 @@ impl Transaction<'_> {
             list_search_keys(&self.state.search_key, amended).map(|key| (key, Some(Vec::new()))),
         );
         let state = self.schedule_expiry(amended);
-        // A new record does not count yet, like an expired one.
-        let record = Record {
-            state: ReportState::Expired,
-            report: Some(Cow::Borrowed(amended)),
-            is_erased: false,
-            purged: None,
-        };
+        let record = Record::create_uncounted(Cow::Borrowed(amended), history);
         // In this order, a token of both revisions always has a report, and so keeps its service level.
         self.write_record(&amended.content.report_id, record, state)?;
         if saved_state == ReportState::Live {

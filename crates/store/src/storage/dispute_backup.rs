@@ -111,6 +111,33 @@ impl State {
         Ok((page, position))
     }
 
+    /// Returns the disputes that suspend `report_id`, each with only that report.
+    pub(crate) fn read_suspensions(&self, report_id: &str) -> io::Result<Vec<SavedDispute>> {
+        let Some(report) = self
+            .read_record(report_id)?
+            .and_then(|record| record.report)
+        else {
+            return Ok(Vec::new());
+        };
+        let mut page = Vec::new();
+        for token in self.select_disputed_tokens(&report.tokens) {
+            for id in self.read_link(token, report_id)?.suspending_ids {
+                let dispute: Option<MatchedDispute> =
+                    self.read_value(&Table::Matched.create_key(&id.0))?;
+                if let Some(dispute) = dispute.filter(MatchedDispute::is_pending) {
+                    page.push(SavedDispute::Matched(DisputePart {
+                        service_level: self.read_suspended_level(token)?,
+                        dispute,
+                        receipt: self.read_value(&Table::Receipt.create_key(&id.0))?,
+                        affected_ids: vec![report_id.to_owned()],
+                        other_ids: Vec::new(),
+                    }));
+                }
+            }
+        }
+        Ok(page)
+    }
+
     fn read_next_row<T: DeserializeOwned>(
         &self,
         table: Table,

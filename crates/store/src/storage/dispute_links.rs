@@ -297,7 +297,7 @@ impl State {
     }
 
     /// Returns those of `tokens` that may have links.
-    fn select_disputed_tokens(&self, tokens: &[Token]) -> Vec<Token> {
+    pub(super) fn select_disputed_tokens(&self, tokens: &[Token]) -> Vec<Token> {
         let disputed = self.disputed_tokens.read();
         Vec::from_iter((tokens.iter().copied()).filter(|token| disputed.contains(token)))
     }
@@ -305,11 +305,15 @@ impl State {
     pub(crate) fn list_suspended_tokens(&self, report: &StoredReport) -> io::Result<Vec<Token>> {
         let mut tokens = Vec::new();
         for token in self.select_disputed_tokens(&report.tokens) {
-            let key = Table::Link.create_key(&create_link_id(token, &report.content.report_id));
-            let link: ReportLink = self.read_value(&key)?.unwrap_or_default();
+            let link = self.read_link(token, &report.content.report_id)?;
             tokens.extend(link.is_suspended().then_some(token));
         }
         Ok(tokens)
+    }
+
+    pub(super) fn read_link(&self, token: Token, report_id: &str) -> io::Result<ReportLink> {
+        let key = Table::Link.create_key(&create_link_id(token, report_id));
+        Ok(self.read_value(&key)?.unwrap_or_default())
     }
 
     /// Passes the links of `token` whose report IDs follow `after` to `visit`, while that returns true.

@@ -320,7 +320,9 @@ impl Transaction<'_> {
         let mut amended = saved.clone();
         amended.content.expires_at_ms = expires_at_ms;
         amended.content.revision = get_next_revision(saved);
-        self.replace_report(saved, state, &amended)
+        let record = self.read_record(&saved.content.report_id)?;
+        let history = record.map_or(0, |record| record.history);
+        self.replace_report((saved, state), &amended, history)
     }
 
     fn restore_matched_dispute(

@@ -1,5 +1,6 @@
 //! Erases retracted reports from the state, and tracks whether the files still hold their content.
 
+use std::cmp::max_by_key;
 use std::io;
 use std::ops::Bound;
 use std::sync::atomic::Ordering;
@@ -66,11 +67,12 @@ impl Transaction<'_> {
                 RetractOutcome::Retracted
             }
             Some(record) if record.is_erased => {
-                // A restore must now repeat the retraction on any revision.
-                if record.purged.is_some() {
-                    self.write_tombstone(report_id, &Record::create_tombstone(true));
+                if record.purged.is_none() {
+                    return Ok(RetractOutcome::AlreadyRetracted);
                 }
-                return Ok(RetractOutcome::AlreadyRetracted);
+                // A restore must now repeat the retraction on any revision, so backups need the change.
+                self.write_tombstone(report_id, &Record::create_tombstone(true));
+                return Ok(RetractOutcome::Retracted);
             }
             _ => RetractOutcome::Unknown,
         };
@@ -85,30 +87,42 @@ impl Transaction<'_> {
         (self.pending_rows).insert(create_report_key(report_id), Some(tombstone.encode()));
     }
 
-    /// Retracts `report_id`, and keeps the `purged` revision and expiry time for backups.
-    fn erase_purged_report(&mut self, report_id: &str, purged: (u64, i64)) -> io::Result<Outcome> {
-        self.retract_report(report_id)?;
+    /// Retracts the report of `purge`, and keeps that for restores.
+    fn erase_purged_report(&mut self, purge: &PurgedRevision) -> io::Result<Outcome> {
+        self.retract_report(&purge.report_id)?;
         let tombstone = Record {
-            purged: Some(purged),
+            purged: Some((purge.revision, purge.expires_at_ms)),
+            history: purge.history,
             ..Record::create_tombstone(true)
         };
-        self.write_tombstone(report_id, &tombstone);
+        self.write_tombstone(&purge.report_id, &tombstone);
         Ok(Outcome::Retract(RetractOutcome::Retracted))
     }
 
     /// Applies [`crate::raft_types::Operation::RestorePurge`], with the outcomes of [`Self::purge_report`].
     pub(super) fn restore_purge(&mut self, purge: &PurgedRevision) -> io::Result<Outcome> {
-        match self
-            .read_record(&purge.report_id)?
-            .map(|record| record.report)
-        {
-            Some(None) => Ok(Outcome::Retract(RetractOutcome::AlreadyRetracted)),
-            Some(Some(report))
-                if purge.is_replaced_by(report.content.revision, report.content.expires_at_ms) =>
-            {
-                Ok(Outcome::Applied(false))
-            }
-            _ => self.erase_purged_report(&purge.report_id, (purge.revision, purge.expires_at_ms)),
+        let Some(record) = self.read_record(&purge.report_id)? else {
+            return self.erase_purged_report(purge);
+        };
+        if let Some(report) = &record.report {
+            let (revision, expires_at_ms) = (report.content.revision, report.content.expires_at_ms);
+            return match purge.is_replaced_by(revision, expires_at_ms, record.history) {
+                true => Ok(Outcome::Applied(false)),
+                false => self.erase_purged_report(purge),
+            };
+        }
+        // Two histories have purged the report. The tombstone must cover what either has seen.
+        let merged = record.get_purge(&purge.report_id).and_then(|saved| {
+            let highest = max_by_key(purge, &saved, |purge| (purge.revision, purge.history));
+            let merged = PurgedRevision {
+                history: purge.history.max(saved.history),
+                ..highest.clone()
+            };
+            (merged != saved).then_some(merged)
+        });
+        match merged {
+            Some(merged) => self.erase_purged_report(&merged),
+            None => Ok(Outcome::Retract(RetractOutcome::AlreadyRetracted)),
         }
     }
 
@@ -127,26 +141,28 @@ impl Transaction<'_> {
         revision: u64,
         expires_at_ms: i64,
     ) -> io::Result<Outcome> {
-        let is_purgeable = match self.read_record(report_id)? {
+        match self.read_record(report_id)? {
             Some(Record {
                 report: Some(report),
-                state,
+                state: ReportState::Expired,
+                history,
                 ..
-            }) => {
-                state == ReportState::Expired
-                    && report.content.revision == revision
-                    && report.content.expires_at_ms == Some(expires_at_ms)
-                    && !self.is_report_suspended(&report)?
+            }) if report.content.revision == revision
+                && report.content.expires_at_ms == Some(expires_at_ms)
+                && !self.is_report_suspended(&report)? =>
+            {
+                self.erase_purged_report(&PurgedRevision {
+                    report_id: report_id.to_owned(),
+                    revision,
+                    expires_at_ms,
+                    history: history.max(self.progress.write_history),
+                })
             }
             // This may be a retry after a change of leader.
             Some(tombstone) if tombstone.is_erased => {
-                return Ok(Outcome::Retract(RetractOutcome::AlreadyRetracted));
+                Ok(Outcome::Retract(RetractOutcome::AlreadyRetracted))
             }
-            _ => false,
-        };
-        match is_purgeable {
-            true => self.erase_purged_report(report_id, (revision, expires_at_ms)),
-            false => Ok(Outcome::Applied(false)),
+            _ => Ok(Outcome::Applied(false)),
         }
     }
 

@@ -68,8 +68,9 @@ pub(crate) fn split_by_due_reports(
     unix_time_ms: Option<i64>,
 ) -> Vec<Arc<Vec<Operation>>> {
     let is_due = |operation: &Operation| {
-        matches!(operation, Operation::Save(report) | Operation::Stage(report)
-            if age_limit.get_expiry_ms(&report.content).is_some_and(|time_ms| Some(time_ms) <= unix_time_ms))
+        (operation.get_saved_report())
+            .and_then(|report| age_limit.get_expiry_ms(&report.content))
+            .is_some_and(|time_ms| Some(time_ms) <= unix_time_ms)
     };
     let due_indexes = operations.iter().positions(is_due);
     let starts = Vec::from_iter(due_indexes.step_by(MAX_REPORTS_PER_UPDATE).skip(1));

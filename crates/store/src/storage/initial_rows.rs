@@ -69,6 +69,7 @@ impl ReportDigest {
             report: Some(Cow::Borrowed(report)),
             is_erased: false,
             purged: None,
+            history: 0,
         };
         Ok((create_report_key(&content.report_id), record.encode()))
     }

@@ -97,6 +97,7 @@ pub(super) fn convert_state_row(key: &[u8], value: Slice) -> io::Result<Option<S
                 report: report.map(Cow::Owned),
                 is_erased: false,
                 purged: None,
+                history: 0,
             };
             record.encode()
         }

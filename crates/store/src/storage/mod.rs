@@ -38,6 +38,7 @@ mod read_errors;
 mod recent;
 mod release_files;
 pub(crate) mod report_age;
+pub(crate) mod restored_reports;
 pub(crate) mod retokenization;
 mod rewritable;
 mod rewrite_changes;

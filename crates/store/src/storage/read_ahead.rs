@@ -52,10 +52,7 @@ pub(super) fn start_read_ahead<'scope>(
         EntryPayload::Normal(command) => &command.operations[..],
         _ => &[],
     });
-    let reports = Vec::from_iter(operations.filter_map(|operation| match operation {
-        Operation::Save(report) | Operation::Stage(report) => Some(report),
-        _ => None,
-    }));
+    let reports = Vec::from_iter(operations.filter_map(Operation::get_saved_report));
     if reports.len() < MIN_PARALLEL_ITEMS {
         return None;
     }

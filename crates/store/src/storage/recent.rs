@@ -37,13 +37,9 @@ impl Transaction<'_> {
         let created_ids = operations
             .iter()
             .zip(outcomes)
-            .filter_map(|pair| match pair {
-                (
-                    Operation::Save(report) | Operation::Stage(report),
-                    Outcome::Save(SaveOutcome::Created),
-                ) => Some(report.content.report_id.as_str()),
-                _ => None,
-            });
+            .filter(|(_, outcome)| **outcome == Outcome::Save(SaveOutcome::Created))
+            .filter_map(|(operation, _)| operation.get_saved_report())
+            .map(|report| report.content.report_id.as_str());
         let created_ids = Vec::from_iter(created_ids);
         if created_ids.is_empty() {
             return Ok(());

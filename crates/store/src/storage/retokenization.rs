@@ -12,7 +12,7 @@ use super::search::list_search_keys;
 use super::state::State;
 use super::transaction::Transaction;
 use crate::codec::encode;
-use crate::report::{ReportState, StoredReport, list_current_forms};
+use crate::report::{ReportState, StoredReport};
 
 /// The stored time of a retokenization until a log entry has had a time.
 pub(crate) const UNKNOWN_TIME_MS: i64 = 0;
@@ -32,8 +32,7 @@ impl Transaction<'_> {
         };
         // An amendment since the scan's read has brought other identifiers, in their current forms.
         if saved.content.revision != migrated.content.revision
-            && list_current_forms(&saved.content.identifiers)
-                != list_current_forms(&migrated.content.identifiers)
+            && saved.content.list_current_forms() != migrated.content.list_current_forms()
         {
             self.record_erasure();
             return Ok(false);
@@ -56,12 +55,7 @@ impl Transaction<'_> {
             ReportState::Live => self.read_inherited_levels(saved, &report)?,
             _ => Vec::new(),
         };
-        let replacement = Record {
-            state: ReportState::Expired,
-            report: Some(Cow::Owned(report)),
-            is_erased: false,
-            purged: None,
-        };
+        let replacement = Record::create_uncounted(Cow::Owned(report), record.history);
         // The old tokens stop counting and the new ones start in one transaction.
         self.write_record(report_id, record, ReportState::Expired)?;
         self.write_record(report_id, replacement, state)?;

@@ -12,7 +12,7 @@
 //! | `E` | the time of the last write that was due during a midnight's backlog; see [`super::expiry`] |
 //! | `e`, expiry time, report ID | empty |
 //! | `g` | [`Staging`](super::staging::Staging) |
-//! | `h`, report ID | the checksum of the content that the first amendment has replaced |
+//! | `h`, report ID | [`ChecksumRow`](super::amendment::ChecksumRow) |
 //! | `i`, report ID | the scoring service's levels of a report that has expired by its age |
 //! | `j` | the last pruned entry and the newest entry of the audit log |
 //! | `j`, sequence number | an entry of the audit log; see [`super::audit`] |
@@ -39,7 +39,7 @@
 use std::borrow::Cow;
 use std::io;
 
-use nilhaven_api::ValidReport;
+use nilhaven_api::{PurgedRevision, ValidReport};
 use nilhaven_crypto::Token;
 use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,10 @@ pub(crate) struct Progress {
     pub age_limit: AgeLimit,
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
     pub deleted_expiries: DeletedExpiries,
+    /// The [`nilhaven_api::Provenance::history`] of a client's write. Unlike the epoch, it is 0 for every entry of
+    /// an earlier release, which some replicas may have applied before their upgrade.
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    pub write_history: u32,
 }
 
 impl Progress {
@@ -128,6 +132,8 @@ pub(crate) struct Record<'a> {
     pub is_erased: bool,
     /// The revision and the expiry time of the report, if only a purge has retracted it.
     pub purged: Option<(u64, i64)>,
+    /// The [`nilhaven_api::Provenance::history`] of `report`, or of the purge.
+    pub history: u32,
 }
 
 /// The encoding of a [`Record`].
@@ -137,22 +143,24 @@ struct RecordFields(
     Option<StoredReport>,
     bool,
     #[serde(deserialize_with = "crate::codec::deserialize_appended")] Option<(u64, i64)>,
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")] u32,
 );
 
-impl Record<'_> {
+impl<'a> Record<'a> {
     /// Omits the report's ID, which the key has.
     pub(crate) fn encode(&self) -> Vec<u8> {
         let report = self.report.as_deref().map(ReportWithoutId);
         let fields = (self.state, report, self.is_erased);
-        match self.purged {
-            None => encode(&fields),
-            purged => encode(&(fields, purged)),
+        match (self.purged, self.history) {
+            (None, 0) => encode(&fields),
+            (purged, 0) => encode(&(fields, purged)),
+            (purged, history) => encode(&(fields, purged, history)),
         }
     }
 
     /// Also reads the records of earlier formats, which repeat `report_id`.
     pub(crate) fn decode(bytes: &[u8], report_id: &str) -> io::Result<Record<'static>> {
-        let RecordFields(state, mut report, is_erased, purged) = decode(bytes)?;
+        let RecordFields(state, mut report, is_erased, purged, history) = decode(bytes)?;
         if let Some(report) = &mut report {
             report_id.clone_into(&mut report.content.report_id);
         }
@@ -161,6 +169,7 @@ impl Record<'_> {
             report: report.map(Cow::Owned),
             is_erased,
             purged,
+            history,
         })
     }
 
@@ -171,7 +180,28 @@ impl Record<'_> {
             is_erased,
             report: None,
             purged: None,
+            history: 0,
         }
+    }
+
+    /// Creates a record that does not count yet, like an expired one.
+    pub(super) fn create_uncounted(report: Cow<'a, StoredReport>, history: u32) -> Self {
+        Self {
+            state: ReportState::Expired,
+            report: Some(report),
+            is_erased: false,
+            purged: None,
+            history,
+        }
+    }
+
+    pub(super) fn get_purge(&self, report_id: &str) -> Option<PurgedRevision> {
+        (self.purged).map(|(revision, expires_at_ms)| PurgedRevision {
+            report_id: report_id.to_owned(),
+            revision,
+            expires_at_ms,
+            history: self.history,
+        })
     }
 }
 

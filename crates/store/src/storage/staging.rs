@@ -138,7 +138,7 @@ impl Transaction<'_> {
         (staging.last_staged_index, staging.is_changed) =
             (self.progress.get_position().index, true);
         self.is_staging = true;
-        let outcome = self.save_report(report);
+        let outcome = self.save_report(report, None);
         self.is_staging = false;
         outcome
     }

@@ -445,11 +445,8 @@ impl State {
             None => Vec::new(),
         };
         Ok(ReportRecord {
-            purge: (record.purged).map(|(revision, expires_at_ms)| nilhaven_api::PurgedRevision {
-                report_id: report_id.clone(),
-                revision,
-                expires_at_ms,
-            }),
+            purge: record.get_purge(&report_id),
+            provenance: self.read_provenance(&record)?,
             report_id,
             report: record.report.map(Cow::into_owned),
             state: record.state,

@@ -3,7 +3,7 @@
 //! | key after `z` | value |
 //! |---|---|
 //! | 0, day, process ID | a [`StatisticsRow::Counts`] |
-//! | 1, query ID | a [`StatisticsRow::Outcome`] |
+//! | 1, query ID | a [`StatisticsRow::Outcome`] or [`StatisticsRow::LaterOutcome`] |
 //! | 2, day, shard | the [`OutcomeSums`] of that day's outcomes whose currency has that shard |
 //! | 2, day | the same for all currencies, in format 4; a shard may subtract from it |
 
@@ -97,7 +97,9 @@ pub(crate) fn create_row_key(row: &StatisticsRow) -> Vec<u8> {
             &process_id.to_be_bytes(),
         ]
         .concat(),
-        StatisticsRow::Outcome(record) => [OUTCOME_PREFIX, record.query_id.as_bytes()].concat(),
+        StatisticsRow::Outcome(record) | StatisticsRow::LaterOutcome { record, .. } => {
+            [OUTCOME_PREFIX, record.query_id.as_bytes()].concat()
+        }
     }
 }
 
@@ -106,22 +108,20 @@ impl Transaction<'_> {
     pub(super) fn merge_statistics_row(&mut self, row: &StatisticsRow) -> io::Result<SaveOutcome> {
         let (key, mut row) = (create_row_key(row), row.clone());
         let saved: Option<StatisticsRow> = self.read_value(&key)?;
-        match (&mut row, &saved) {
-            (
-                StatisticsRow::Counts { counts, .. },
-                Some(StatisticsRow::Counts { counts: saved, .. }),
-            ) => {
-                *counts = counts.combine(*saved, u64::max);
-            }
-            (StatisticsRow::Counts { .. }, _) => {}
-            (StatisticsRow::Outcome(record), Some(StatisticsRow::Outcome(saved))) => {
-                if record.revision > saved.revision {
-                    self.update_outcome_sums(record, Some(saved))?;
-                } else if record != saved {
+        if let (
+            StatisticsRow::Counts { counts, .. },
+            Some(StatisticsRow::Counts { counts: saved, .. }),
+        ) = (&mut row, &saved)
+        {
+            *counts = counts.combine(*saved, u64::max);
+        } else if let Some((record, _)) = row.get_outcome() {
+            match saved.as_ref().and_then(StatisticsRow::get_outcome) {
+                Some((saved, _)) if record == saved => return Ok(SaveOutcome::Duplicate),
+                Some((saved, _)) if record.revision <= saved.revision => {
                     return Ok(SaveOutcome::Conflict);
                 }
+                saved => self.update_outcome_sums(record, saved.map(|(saved, _)| saved))?,
             }
-            (StatisticsRow::Outcome(record), _) => self.update_outcome_sums(record, None)?,
         }
         let outcome = match saved {
             Some(saved) if saved == row => return Ok(SaveOutcome::Duplicate),
@@ -155,13 +155,15 @@ impl Transaction<'_> {
 }
 
 impl State {
-    pub(crate) fn has_higher_revision(&self, row: &StatisticsRow) -> io::Result<bool> {
-        Ok(match (row, self.read_value(&create_row_key(row))?) {
-            (StatisticsRow::Outcome(record), Some(StatisticsRow::Outcome(saved))) => {
-                saved.revision > record.revision
-            }
-            _ => false,
-        })
+    /// Returns whether the saved outcome has a higher revision than `row`, and no earlier history.
+    pub(crate) fn has_later_revision(&self, row: &StatisticsRow) -> io::Result<bool> {
+        let saved: Option<StatisticsRow> = self.read_value(&create_row_key(row))?;
+        let outcomes = (saved.as_ref().and_then(StatisticsRow::get_outcome)).zip(row.get_outcome());
+        Ok(
+            outcomes.is_some_and(|((saved, saved_history), (record, history))| {
+                saved.revision > record.revision && saved_history >= history
+            }),
+        )
     }
 
     /// Adds up the rows of `unix_days`.

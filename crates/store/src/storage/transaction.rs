@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
-use nilhaven_api::{ScopeSet, TokenError};
+use nilhaven_api::{Provenance, ScopeSet, TokenError};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
 use nilhaven_scoring::ScorerSettings;
@@ -196,7 +196,8 @@ impl<'a> Transaction<'a> {
             self.set_day(self.progress.select_day(unix_time_ms));
         }
         let apply_operation = |operation: &Operation| match operation {
-            Operation::Save(report) => self.save_report(report).map(Outcome::Save),
+            Operation::Save(report) => self.save_report(report, None).map(Outcome::Save),
+            Operation::Restore(restored) => self.restore_report(restored).map(Outcome::Save),
             Operation::Stage(report) => self.stage_report(report).map(Outcome::Save),
             Operation::CommitStaged { log_index } => {
                 Ok(Outcome::Applied(self.commit_staged(*log_index)))
@@ -289,10 +290,6 @@ impl<'a> Transaction<'a> {
             Operation::RestoreAuditEntry(entry) => self
                 .restore_audit_entry(entry)
                 .map(|()| Outcome::Applied(true)),
-            Operation::RestoreChecksum {
-                report_id,
-                checksum,
-            } => (self.restore_checksum(report_id, *checksum)).map(Outcome::Applied),
             Operation::PruneAudit(through) => {
                 self.prune_audit_entries(*through).map(Outcome::Applied)
             }
@@ -308,9 +305,11 @@ impl<'a> Transaction<'a> {
             Operation::ChangeApproval(approval) => {
                 self.set_approval(approval, true).map(Outcome::Approval)
             }
-            Operation::DropInheritedApprovals => self
-                .drop_inherited_approvals()
-                .map(|()| Outcome::Applied(true)),
+            Operation::StartHistory => {
+                self.progress.write_history = get_history_number(self.progress.epoch) as u32;
+                self.drop_inherited_approvals()?;
+                Ok(Outcome::Applied(true))
+            }
             Operation::ChangeApiToken(change) => {
                 Ok(Outcome::ChangeApiToken(self.change_api_token(*change)))
             }
@@ -359,7 +358,12 @@ impl<'a> Transaction<'a> {
         self.progress.service.min_read_index = self.request_sweep();
     }
 
-    pub(super) fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
+    /// `provenance` is `None` for a client's write.
+    pub(super) fn save_report(
+        &mut self,
+        report: &StoredReport,
+        provenance: Option<Provenance>,
+    ) -> io::Result<SaveOutcome> {
         let inputs = self.read_ahead.as_mut().and_then(Iterator::next);
         let (committed, search_keys, tallies) = match inputs {
             Some(inputs) => (Some(inputs.record), inputs.search_keys, inputs.tallies),
@@ -369,25 +373,33 @@ impl<'a> Transaction<'a> {
                 Vec::new(),
             ),
         };
-        if let Some(existing) = self.find_record(&report.content.report_id, committed)? {
+        let content = &report.content;
+        let history = provenance.map_or(self.progress.write_history, |known| known.history);
+        let existing = self.find_record(&content.report_id, committed)?;
+        if let Some(existing) = &existing {
             if let Some(saved) = &existing.report {
                 self.reveal_report(saved)?;
-            }
-            return Ok(match existing.report {
-                Some(saved)
-                    if saved.content.revision < report.content.revision
-                        || self.take_migrated_revision(&saved, report)? =>
+                if let Some(provenance) = provenance
+                    && self.has_diverged((saved, existing.history), (report, provenance))?
                 {
-                    self.replace_report(&saved, existing.state, report)?;
-                    SaveOutcome::Amended
+                    return Ok(SaveOutcome::Conflict);
                 }
-                Some(saved) => self.compare_save(report, &saved)?,
-                None => {
-                    // This late retry has put the content in the log again.
-                    self.record_erasure();
-                    SaveOutcome::Retracted
+                if saved.content.revision < content.revision
+                    || self.take_migrated_revision(saved, report)?
+                {
+                    self.replace_report((saved, existing.state), report, history)?;
+                    return Ok(SaveOutcome::Amended);
                 }
-            });
+                return self.compare_save(report, saved);
+            }
+            let purge = existing.get_purge(&content.report_id);
+            if !(purge.filter(|_| provenance.is_some())).is_some_and(|purge| {
+                purge.is_replaced_by(content.revision, content.expires_at_ms, history)
+            }) {
+                // This late retry has put the content in the log again.
+                self.record_erasure();
+                return Ok(SaveOutcome::Retracted);
+            }
         }
         self.pending_rows
             .extend(search_keys.into_iter().map(|key| (key, Some(Vec::new()))));
@@ -397,16 +409,11 @@ impl<'a> Transaction<'a> {
                 self.pending_tallies.entry(token).or_insert(tally);
             }
         }
-        // A new record does not count yet, like an expired one.
-        let record = Record {
-            state: ReportState::Expired,
-            report: Some(Cow::Borrowed(report)),
-            is_erased: false,
-            purged: None,
-        };
+        let record = Record::create_uncounted(Cow::Borrowed(report), history);
         self.write_record(&report.content.report_id, record, initial_state)?;
         self.update_links(report, true)?;
-        Ok(SaveOutcome::Created)
+        // The list of the newest reports may still have a purged ID.
+        Ok(existing.map_or(SaveOutcome::Created, |_| SaveOutcome::Amended))
     }
 
     fn change_api_token(&mut self, change: TokenChange) -> Result<ScopeSet, TokenError> {

@@ -88,13 +88,17 @@ async fn original_save_of_an_amended_report_is_a_duplicate_after_a_restore() {
     amended.content.revision = 2;
     save_with_retries(source, vec![original.clone()]).await;
     source.amend_report(amended.clone()).await.unwrap();
-    let details = source
-        .read_backup_details(vec!["case-1".to_owned()])
+    let provenance = source
+        .get_report("case-1")
         .await
-        .unwrap();
-    save_with_retries(destination, vec![amended]).await;
-    let checksums = vec![("case-1".to_owned(), details[0].original_checksum.unwrap())];
-    destination.restore_checksums(checksums).await.unwrap();
+        .unwrap()
+        .unwrap()
+        .provenance;
+    let restored = nilhaven_store::RestoredReport {
+        report: amended,
+        provenance,
+    };
+    destination.restore_reports(vec![restored]).await.unwrap();
     let outcomes = save_with_retries(destination, vec![original, other]).await;
     assert_eq!(outcomes, [SaveOutcome::Duplicate, SaveOutcome::Conflict]);
 }
@@ -113,12 +117,9 @@ async fn details_have_the_token_of_a_canonical_form_that_an_upgrade_has_added() 
     save_with_retries(group.get_store(0), vec![report]).await;
     let details = group
         .get_store(0)
-        .read_backup_details(vec!["case-1".to_owned()])
+        .read_canonical_forms(vec!["case-1".to_owned()])
         .await;
-    assert_eq!(
-        details.unwrap()[0].canonical_forms,
-        [(canonical, create_token(2))]
-    );
+    assert_eq!(details.unwrap()[0], [(canonical, create_token(2))]);
 }
 
 #[tokio::test]

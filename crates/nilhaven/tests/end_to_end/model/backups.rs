@@ -105,17 +105,7 @@ impl Run {
     }
 
     fn run_restore(&mut self, files: &str, contents: &[Store]) {
-        let arguments = format!("restore {files}");
-        self.record_step(arguments.clone());
-        let output = self.member.build_command(&arguments).output().unwrap();
-        // See `known_issue_backup_from_before_an_amendment_restores_after_a_rebuild`.
-        let may_conflict =
-            (contents.iter()).any(|backup| self.model.store.lacks_original_of(backup));
-        let has_conflict = String::from_utf8_lossy(&output.stderr).contains("has other content");
-        assert!(
-            output.status.success() || (may_conflict && has_conflict),
-            "{arguments}: {output:?}"
-        );
+        self.run_recorded_command(format!("restore {files}"));
         for backup in contents {
             self.model.restore_backup(backup);
         }

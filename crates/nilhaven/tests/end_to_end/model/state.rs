@@ -100,7 +100,11 @@ impl Model {
 
     /// Replaces the store with `remainder`, from which the operator will start a new history.
     pub fn lose_store(&mut self, remainder: Store) {
-        self.store = remainder;
+        let loss_count = self.store.loss_count + 1;
+        self.store = Store {
+            loss_count,
+            ..remainder
+        };
         self.store.approved_callers.clear();
         self.optional_reasons.clone_from(&self.pruned_reasons);
         for backup in &mut self.backups {

@@ -13,11 +13,21 @@ use super::write::{Content, Decision, LevelChange, Outcome};
 pub struct Report {
     pub revision: u64,
     pub content: Content,
-    /// The content of revision 1, which an export loses.
-    pub original: Option<Content>,
+    /// The content of revision 1.
+    pub original: Content,
+    /// The [`Store::loss_count`] when a client wrote the revision, or when it was purged.
+    pub loss_count: u32,
 }
 
 impl Report {
+    /// Returns whether this is a write that the purge of `purged` has not seen.
+    fn is_renewal_of(&self, purged: &Self) -> bool {
+        self.loss_count > purged.loss_count
+            || self.revision > purged.revision
+            || (self.revision == purged.revision
+                && self.content.expires_at != purged.content.expires_at)
+    }
+
     /// An expiry is either months ahead, or past before the next comparison.
     pub fn has_passed_expiry(&self) -> bool {
         let tomorrow = Timestamp::now() + SignedDuration::from_hours(24);
@@ -45,7 +55,7 @@ pub enum Receipt {
     Changed,
     Duplicate,
     Conflict,
-    /// The store has lost the content that would tell them apart.
+    /// The manual does not say which a save of the amended content gets.
     DuplicateOrConflict,
     Retracted,
     NotFound,
@@ -53,6 +63,8 @@ pub enum Receipt {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Store {
+    /// The number of losses so far.
+    pub loss_count: u32,
     pub reports: BTreeMap<String, Report>,
     pub retracted_ids: BTreeSet<String>,
     /// The last state of each report that only a purge has retracted.
@@ -77,14 +89,15 @@ impl Store {
             let report = Report {
                 revision: 1,
                 content: content.clone(),
-                original: Some(content.clone()),
+                original: content.clone(),
+                loss_count: self.loss_count,
             };
             self.reports.insert(report_id.to_owned(), report);
             return Receipt::Changed;
         };
-        match &report.original {
-            Some(original) if original == content => Receipt::Duplicate,
-            Some(_) if report.content != *content => Receipt::Conflict,
+        match content {
+            _ if report.original == *content => Receipt::Duplicate,
+            _ if report.content != *content => Receipt::Conflict,
             _ => Receipt::DuplicateOrConflict,
         }
     }
@@ -95,6 +108,7 @@ impl Store {
             None => Receipt::NotFound,
             Some(report) if revision > report.revision => {
                 (report.revision, report.content) = (revision, content.clone());
+                report.loss_count = self.loss_count;
                 Receipt::Changed
             }
             Some(report) if revision == report.revision && report.content == *content => {
@@ -130,7 +144,14 @@ impl Store {
         for (report_id, report) in self.reports.clone() {
             if report.has_passed_expiry() && self.list_suspended_devices(&report_id).is_empty() {
                 self.retract_report(&report_id);
-                self.purged_reports.insert(report_id, report);
+                let loss_count = self.loss_count;
+                self.purged_reports.insert(
+                    report_id,
+                    Report {
+                        loss_count,
+                        ..report
+                    },
+                );
             }
         }
     }
@@ -209,36 +230,49 @@ impl Store {
 impl Store {
     /// Returns what an export of the store has.
     pub fn export_reports(&self) -> Self {
-        let mut reports = self.reports.clone();
-        for report in reports.values_mut().filter(|report| report.revision > 1) {
-            report.original = None;
-        }
+        let mut incoming_disputes = self.incoming_disputes.clone();
+        incoming_disputes.retain(|_, dispute| {
+            let named_ids = self.list_report_ids(dispute.device);
+            (dispute.decided_report_ids).retain(|report_id| named_ids.contains(report_id));
+            dispute.decision == Some(Decision::Suspend) && !dispute.decided_report_ids.is_empty()
+        });
         Self {
-            reports,
+            reports: self.reports.clone(),
+            incoming_disputes,
             ..Self::default()
         }
     }
 
     /// Adds `backup`, as a restore does. It has no approvals, and repeats no decision.
     pub fn merge_backup(&mut self, backup: &Self) {
-        for (report_id, backed_up) in &backup.reports {
-            let report = (self.reports.entry(report_id.clone())).or_insert(backed_up.clone());
-            if backed_up.revision > report.revision {
-                (report.revision, report.content) = (backed_up.revision, backed_up.content.clone());
-            }
-        }
         for report_id in &backup.retracted_ids {
             let Some(purged) = backup.purged_reports.get(report_id) else {
                 self.retract_report(report_id);
                 continue;
             };
-            let is_renewed = self.reports.get(report_id).is_some_and(|report| {
-                report.revision > purged.revision
-                    || (report.revision == purged.revision
-                        && report.content.expires_at != purged.content.expires_at)
-            });
-            if !is_renewed && self.retracted_ids.insert(report_id.clone()) {
+            if let Some(saved) = self.purged_reports.get_mut(report_id) {
+                let loss_count = saved.loss_count.max(purged.loss_count);
+                if purged.revision > saved.revision {
+                    *saved = purged.clone();
+                }
+                saved.loss_count = loss_count;
+            } else if !(self.reports.get(report_id))
+                .is_some_and(|report| report.is_renewal_of(purged))
+                && self.retracted_ids.insert(report_id.clone())
+            {
                 (self.purged_reports).insert(report_id.clone(), purged.clone());
+            }
+        }
+        for (report_id, backed_up) in &backup.reports {
+            if (self.purged_reports.get(report_id))
+                .is_some_and(|purged| backed_up.is_renewal_of(purged))
+            {
+                self.purged_reports.remove(report_id);
+                self.retracted_ids.remove(report_id);
+            }
+            let report = (self.reports.entry(report_id.clone())).or_insert(backed_up.clone());
+            if backed_up.revision > report.revision {
+                *report = backed_up.clone();
             }
         }
         (self.reports).retain(|report_id, _| !self.retracted_ids.contains(report_id));
@@ -257,16 +291,6 @@ impl Store {
         self.own_disputes.extend(backup.own_disputes.clone());
         self.token_names.extend(backup.token_names.clone());
         self.audit_reasons.extend(backup.audit_reasons.clone());
-    }
-
-    /// Returns whether `backup` has revision 1 of a report whose original content the store has lost.
-    pub fn lacks_original_of(&self, backup: &Self) -> bool {
-        (self
-            .reports
-            .iter()
-            .filter(|(_, report)| report.original.is_none()))
-        .filter_map(|(report_id, _)| backup.reports.get(report_id))
-        .any(|backed_up| backed_up.revision == 1)
     }
 
     /// Returns whether `backup` has a report, a revision or a retraction that the store lacks.

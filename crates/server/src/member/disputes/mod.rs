@@ -163,7 +163,7 @@ impl DisputeBackend for Node {
     }
 
     async fn open_dispute(&self, dispute: ValidDispute) -> Result<(Dispute, bool), DisputeError> {
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         let mut dispute = self.create_own_dispute(dispute).await?;
         let is_new = convert_outcome(self.store.open_dispute(dispute.clone()).await)?;
         if !is_new {
@@ -224,7 +224,7 @@ impl DisputeBackend for Node {
         id: IncomingDisputeId,
         decision: Decision,
     ) -> Result<IncomingDispute, DisputeError> {
-        self.select_write_path(false).await?;
+        self.check_history_for_write(false).await?;
         convert_outcome(self.store.decide_dispute(NoticeId(id), decision).await)?;
         (self.get_incoming_dispute(id).await?).ok_or(DisputeError::NotFound)
     }

@@ -38,6 +38,13 @@ impl Machine {
         });
     }
 
+    /// Lists the records without their provenance, which a backup of release 0.6.0 lacks.
+    fn list_contents(&self) -> Vec<crate::report::ReportRecord> {
+        let mut records = self.list_records();
+        (records.iter_mut()).for_each(|record| record.provenance = Default::default());
+        records
+    }
+
     /// Migrates `source`, and returns it with a store that has restored its earlier backup, twice.
     async fn migrate_and_restore(mut source: Self) -> [Self; 2] {
         let (reports, disputes) = (source.back_up_reports(), source.back_up_disputes());
@@ -46,7 +53,7 @@ impl Machine {
         for _ in 0..2 {
             restored.restore_backup(&[&disputes[..], &reports, &disputes].concat());
         }
-        assert_eq!(restored.list_records(), source.list_records());
+        assert_eq!(restored.list_contents(), source.list_contents());
         [source, restored]
     }
 }
@@ -111,7 +118,7 @@ async fn restore_ends_a_suspension_that_was_upheld_during_the_backup() {
     let reports = source.back_up_reports();
     source.decide_dispute_v4(id, Uphold, NOW_MS);
     restored.restore_backup(&[reports, source.back_up_disputes()].concat());
-    assert_eq!(restored.list_records(), source.list_records());
+    assert_eq!(restored.list_contents(), source.list_contents());
 }
 
 #[tokio::test]

@@ -512,6 +512,7 @@ async fn records_that_are_ahead_of_a_corrupt_journal_are_refused() {
 fn encode_sample_record() -> Vec<u8> {
     let record = Record {
         purged: None,
+        history: 0,
         state: ReportState::Live,
         is_erased: false,
         report: Some(std::borrow::Cow::Owned(create_report("case-1", &[1, 2]))),

@@ -21,6 +21,7 @@ mod purge;
 mod recent;
 mod reference;
 mod report_age;
+mod restored_reports;
 mod service_floor;
 mod statistics;
 mod version_4;

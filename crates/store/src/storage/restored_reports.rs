@@ -1,0 +1,98 @@
+//! Merges a report from a backup, an export or a write copy (journal/design/report-provenance.md).
+//!
+//! Revisions rise only within one history, and an ID that a loss has freed can name another report.
+
+use std::io;
+
+use nilhaven_api::{FIRST_REVISION, Provenance};
+use serde::{Deserialize, Serialize};
+
+use super::amendment::ChecksumRow;
+use super::schema::{Record, create_checksum_key};
+use super::state::State;
+use super::transaction::Transaction;
+use crate::codec::encode;
+use crate::report::{SaveOutcome, StoredReport};
+
+/// A revision that a client has written earlier, perhaps in another history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredReport {
+    /// Its content and tokens.
+    pub report: StoredReport,
+    /// As the store gave it, or the default if that is unknown.
+    pub provenance: Provenance,
+}
+
+impl From<StoredReport> for RestoredReport {
+    fn from(report: StoredReport) -> Self {
+        Self {
+            report,
+            provenance: Provenance::default(),
+        }
+    }
+}
+
+impl State {
+    pub(super) fn read_provenance(&self, record: &Record) -> io::Result<Provenance> {
+        let amended =
+            (record.report.iter()).find(|report| report.content.revision > FIRST_REVISION);
+        let row: Option<ChecksumRow> = match amended {
+            Some(report) => self.read_value(&create_checksum_key(&report.content.report_id))?,
+            None => None,
+        };
+        Ok(Provenance {
+            original_checksum: row.and_then(ChecksumRow::get_certain_checksum),
+            history: record.history,
+        })
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn restore_report(&mut self, restored: &RestoredReport) -> io::Result<SaveOutcome> {
+        let RestoredReport { report, provenance } = restored;
+        let report_id = &report.content.report_id;
+        let outcome = self.save_report(report, Some(*provenance))?;
+        let Some(checksum) = provenance.original_checksum else {
+            return Ok(outcome);
+        };
+        let needs_checksum = match outcome {
+            SaveOutcome::Created | SaveOutcome::Amended => true,
+            SaveOutcome::Duplicate => {
+                (self.read_checksum(report_id)?).is_none_or(|row| row.is_assumed)
+            }
+            _ => false,
+        };
+        if needs_checksum && report.content.revision > FIRST_REVISION {
+            let row = ChecksumRow {
+                checksum,
+                is_assumed: false,
+            };
+            (self.pending_rows).insert(create_checksum_key(report_id), Some(encode(&row)));
+        }
+        Ok(outcome)
+    }
+
+    /// Returns whether the revisions cannot decide between `saved`, which was written in `saved_history`, and
+    /// `restored`: they amend different reports, or a later history has written the lower one.
+    pub(super) fn has_diverged(
+        &self,
+        (saved, saved_history): (&StoredReport, u32),
+        (restored, provenance): (&StoredReport, Provenance),
+    ) -> io::Result<bool> {
+        let (saved_revision, revision) = (saved.content.revision, restored.content.revision);
+        if revision == FIRST_REVISION || saved.has_same_content(restored) {
+            return Ok(false);
+        }
+        let saved_provenance = Provenance {
+            original_checksum: (self.read_checksum(&saved.content.report_id)?)
+                .and_then(ChecksumRow::get_certain_checksum),
+            history: saved_history,
+        };
+        let saved_origin = saved_provenance.get_origin(&saved.content);
+        let is_order_reversed = saved_revision > FIRST_REVISION
+            && saved_history != provenance.history
+            && revision.cmp(&saved_revision) == saved_history.cmp(&provenance.history);
+        Ok(is_order_reversed
+            || saved_origin.matches(&provenance.get_origin(&restored.content)) == Some(false))
+    }
+}

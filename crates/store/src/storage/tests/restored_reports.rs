@@ -1,0 +1,187 @@
+//! A restore merges the reports of several histories.
+
+use nilhaven_api::PurgedRevision;
+
+use super::disputes::{Machine, NOW_MS};
+use crate::raft_types::{Operation, Outcome};
+use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
+use crate::storage::restored_reports::RestoredReport;
+use crate::test_data::create_report;
+
+const PAST_MS: i64 = NOW_MS - 1000;
+
+/// `amount` stands for the content. The report has expired if that is 0.
+fn create_revision(revision: u64, amount: u64) -> StoredReport {
+    let mut report = create_report("a", &[1, 2]);
+    (report.content.revision, report.content.amount_minor) = (revision, Some(amount));
+    report.content.expires_at_ms = (amount == 0).then_some(PAST_MS);
+    report
+}
+
+fn start_history(machine: &mut Machine, number: u64) {
+    machine.apply_operations(vec![
+        Operation::RaiseEpoch(number << 32),
+        Operation::StartHistory,
+    ]);
+}
+
+/// Starts the history with `number`, and writes each revision and amount of `writes`.
+async fn create_member(number: u64, writes: &[(u64, u64)]) -> Machine {
+    let mut machine = Machine::new().await;
+    start_history(&mut machine, number);
+    for &(revision, amount) in writes {
+        let create_operation = if revision == 1 {
+            Operation::Save
+        } else {
+            Operation::Amend
+        };
+        machine.apply_operation(create_operation(create_revision(revision, amount)));
+    }
+    machine
+}
+
+/// Returns the operation that restores the only record of `machine`.
+fn back_up(machine: &Machine) -> Operation {
+    let record = machine.list_records().remove(0);
+    let provenance = record.provenance;
+    let restore =
+        (record.report).map(|report| Operation::Restore(RestoredReport { report, provenance }));
+    restore
+        .or(record.purge.map(Operation::RestorePurge))
+        .unwrap()
+}
+
+fn purge_report(machine: &mut Machine, revision: u64) {
+    let outcome = machine.apply_operation(Operation::Purge {
+        report_id: "a".to_owned(),
+        revision,
+        expires_at_ms: PAST_MS,
+    });
+    assert_eq!(outcome, Outcome::Retract(RetractOutcome::Retracted));
+}
+
+#[tokio::test]
+async fn restore_replaces_only_an_earlier_write_of_the_same_report() {
+    use SaveOutcome::{Amended, Conflict, Duplicate};
+    let mut source = create_member(1, &[(1, 10), (3, 11)]).await;
+    for (history, writes, expected) in [
+        (0, &[(1, 10)][..], Amended),
+        (2, &[(1, 10)], Amended),
+        (1, &[(1, 10), (2, 12)], Amended),
+        (2, &[(1, 10), (4, 12)], Duplicate),
+        // A rebuild from a source file has saved the amended content.
+        (2, &[(1, 11)], Amended),
+        // Another report has the ID.
+        (2, &[(1, 20)], Conflict),
+        (1, &[(1, 20), (2, 12)], Conflict),
+        (2, &[(1, 20), (4, 12)], Conflict),
+        // The later write has the lower revision.
+        (2, &[(1, 10), (2, 12)], Conflict),
+        (0, &[(1, 10), (4, 12)], Conflict),
+    ] {
+        let mut member = create_member(history, writes).await;
+        let before = member.list_records();
+        let outcome = member.apply_operation(back_up(&source));
+        assert_eq!(outcome, Outcome::Save(expected), "{history} {writes:?}");
+        let expected_records = if expected == Amended {
+            source.list_records()
+        } else {
+            before
+        };
+        assert_eq!(
+            member.list_records(),
+            expected_records,
+            "{history} {writes:?}"
+        );
+    }
+    // A backup of a member with more losses must not keep this one's clients from amending the report.
+    source.apply_operation(Operation::Amend(create_revision(4, 13)));
+    let mut member = create_member(0, &[]).await;
+    member.apply_operation(back_up(&source));
+    member.apply_operation(Operation::Amend(create_revision(5, 14)));
+    assert_eq!(
+        member.apply_operation(back_up(&source)),
+        Outcome::Save(Duplicate)
+    );
+}
+
+#[tokio::test]
+async fn renewal_under_a_lower_revision_outlasts_a_restored_purge_in_either_order() {
+    let mut purged = create_member(0, &[(1, 10), (3, 0)]).await;
+    let expired = back_up(&purged);
+    purge_report(&mut purged, 3);
+    for writes in [&[(1, 10), (2, 12)][..], &[(1, 20)]] {
+        let mut renewed = create_member(1, writes).await;
+        let (records, renewal) = (renewed.list_records(), back_up(&renewed));
+        assert_eq!(
+            renewed.apply_operation(back_up(&purged)),
+            Outcome::Applied(false)
+        );
+
+        let mut member = create_member(2, &[]).await;
+        member.apply_operation(back_up(&purged));
+        for late_write in [expired.clone(), Operation::Save(create_revision(1, 10))] {
+            assert_eq!(
+                member.apply_operation(late_write),
+                Outcome::Save(SaveOutcome::Retracted)
+            );
+        }
+        member.apply_operation(renewal);
+        for machine in [&renewed, &member] {
+            assert_eq!(machine.list_records(), records);
+            assert_eq!(machine.count_flags(), [1, 1]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn tombstone_covers_the_purges_of_two_histories() {
+    let (mut purges, mut reports) = (Vec::new(), Vec::new());
+    for (history, revision) in [(0, 5), (1, 2)] {
+        let mut machine = create_member(history, &[(1, 10), (revision, 0)]).await;
+        reports.push(back_up(&machine));
+        purge_report(&mut machine, revision);
+        purges.push(back_up(&machine));
+    }
+    for _ in 0..2 {
+        let mut member = create_member(2, &[]).await;
+        member.apply_operations([purges.clone(), reports.clone()].concat());
+        let expected = PurgedRevision {
+            report_id: "a".to_owned(),
+            revision: 5,
+            expires_at_ms: PAST_MS,
+            history: 1,
+        };
+        assert_eq!(member.list_records()[0].purge, Some(expected));
+        purges.reverse();
+    }
+}
+
+#[tokio::test]
+async fn retraction_of_a_purged_report_is_permanent_and_reaches_a_following_backup() {
+    let mut member = create_member(0, &[(1, 0)]).await;
+    purge_report(&mut member, 1);
+    let report_id = "a".to_owned();
+    // The list of changes omits `AlreadyRetracted`.
+    let outcome = member.apply_operation(Operation::Retract { report_id });
+    assert_eq!(outcome, Outcome::Retract(RetractOutcome::Retracted));
+    let renewal = back_up(&create_member(1, &[(1, 0), (2, 12)]).await);
+    assert_eq!(
+        member.apply_operation(renewal),
+        Outcome::Save(SaveOutcome::Retracted)
+    );
+}
+
+#[tokio::test]
+async fn report_from_a_backup_without_provenance_conflicts_with_no_later_backup() {
+    let source = create_member(0, &[(1, 10), (2, 11), (3, 12)]).await;
+    let mut member = create_member(1, &[]).await;
+    member.apply_operation(Operation::Restore(create_revision(2, 11).into()));
+    member.apply_operation(Operation::Amend(create_revision(4, 13)));
+    for operation in [back_up(&source), Operation::Save(create_revision(1, 10))] {
+        assert_eq!(
+            member.apply_operation(operation),
+            Outcome::Save(SaveOutcome::Duplicate)
+        );
+    }
+}

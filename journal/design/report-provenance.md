@@ -1,0 +1,46 @@
+# The provenance of a report
+
+**Problem.** A restore compared two writes under one ID by their revisions alone. Revisions rise only within one history, and a loss frees IDs. Five open bugs had that cause:
+a [reused ID was overwritten](../bugs/followed-restore-drops-revision-silently.md), a followed directory preferred an older backup that it had recorded, a [restored purge erased a renewal](../bugs/restore-repeats-lost-purge.md),
+a lost amendment overwrote one from after the loss, and a [rebuild gave a false conflict](../bugs/rebuild-loses-original-checksum.md). Three rounds of rules on the order of the files had each moved the error elsewhere.
+
+**Decision.** Every revision carries two facts, in the store, in backups, in exports and in write copies:
+
+| fact | tells |
+|---|---|
+| the checksum of the first revision, which the store already had for late retries | whether two lines are of one report |
+| the *history*: the number of accepted losses when a client wrote the revision | which of two writes is later |
+
+| the member has | a restored amendment of that ID |
+|---|---|
+| another report | is a conflict |
+| an amendment whose revision and history are in opposite orders to the line's | is a conflict |
+| any other revision of the report | replaces a lower one |
+| a purge | brings the report back, if the purge has not seen it: its history or its revision is higher, or its expiry differs |
+
+A purge keeps its own history, and a restored one spares what it would yield to. The result therefore does not depend on the order of the restores, and the pass that searched the files for replaced purges is deleted.
+
+| option | finding |
+|---|---|
+| compare only the checksum | It ends the reused ID, and none of the other four. |
+| the later history always wins, without a conflict | A pushed level after the loss would silently drop the identifiers that a lost amendment had added. A revision would also have to fall. |
+| the checksum in a purge's tombstone | It would outlast the erasure, and let a caller test a guess of the erased content. |
+| the history of the purged revision, instead of the purge's own | An older backup of the same history could then bring the report back. |
+| the history from the epoch | A replica that applies an entry of 0.6.0 after the upgrade would store another number than its siblings. It comes from `StartHistory`, which only this release writes. |
+| a time instead of the history | It is not known in every state, and `confirm-time` can move it back. |
+
+Outcomes have a history too, but only the choice among the files uses it. The member keeps the higher revision, since a foreign backup's history must not make it refuse a client's correction.
+
+**Cost.** Nothing is stored until the first loss. Afterwards each written report takes 2 more bytes, and its line in a backup 3. A restore no longer needs a second log entry for its checksums, nor a further read of its files.
+It keeps about 250 bytes for each amended report instead of 100. During a snapshot transfer, the leader reads each saved report once for its write copy.
+An export of an amended report now has the checksum, like a plaintext backup.
+
+**Limits.**
+
+- Amendments and purges of 0.6.0 have neither fact in their backups. The earlier rules decide among such files.
+- A report that was restored from such a backup and amended again has the checksum of a later revision. The store marks that as assumed, and decides no conflict by it. Release 0.6.0 made no such mark,
+  so its rows can give a false conflict, which keeps the member's report.
+- Two reports whose first revisions differ only in their levels count as one.
+- A retraction names only an ID, so it also erases a report that has reused that ID. Retractions are permanent by design.
+
+**Tests.** `storage::tests::restored_reports`, `provenance_decides_where_the_order_of_the_files_cannot`, and the model test, in which every restore must now exit with 0.
