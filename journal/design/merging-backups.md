@@ -23,8 +23,7 @@ Retractions, decisions and revocations of every history stay, because they are p
 ## The order of the writes
 
 A store that is behind counts nothing until the restore ends. A current one counts each batch, so the order is: disputes, retractions, selected revisions, and disputes again for the records of 0.6.0.
-Each intermediate state then flags a subset of what the member and the complete restore flag. Taking a current member out of the verdicts during a restore was rejected: it has accepted the loss,
-and its other reports would stop counting for as long as an interrupted restore is not repeated.
+Each intermediate state then flags a subset of what the member and the complete restore flag. Taking a current member out of the verdicts during a restore was rejected at first, and [built later](../bugs/restore-counts-while-it-runs.md).
 
 ## The audit log
 

@@ -1,4 +1,4 @@
-//! The backup format's version, and the bodies of `POST /v1/audit-restores` and `POST /v1/backup-checks`.
+//! The backup format's version, and the bodies of the routes that only backups and restores use.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +7,11 @@ use crate::{AuditEntry, AuditPosition, EncryptedDisputes};
 /// The version of the backup format. A node gives its API tokens only to a client that writes this one,
 /// since an earlier one would omit part of the member's data.
 pub const BACKUP_VERSION: u32 = 4;
+
+/// Body of `POST /v1/restore-completions`, and its answer.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreCompletion {}
 
 /// Body of `POST /v1/audit-restores`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

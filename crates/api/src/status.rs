@@ -173,6 +173,9 @@ pub struct StoreState {
     /// Whether some reports still expire by the `max_report_age_days` of an earlier manifest.
     #[serde(default)]
     pub report_age_pending: bool,
+    /// Whether verdicts omit the member, because a restore has changed its reports and has not ended.
+    #[serde(default)]
+    pub restore_unfinished: bool,
     /// Identifiers that the scoring service has not scored since their reports last changed.
     #[serde(default)]
     pub unscored_count: u64,

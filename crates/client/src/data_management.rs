@@ -150,6 +150,12 @@ impl Client {
         self.execute(request.with_json(acceptance)).await
     }
 
+    /// Ends a restore of batches with [`nilhaven_api::ReportBatchRequest::partial`], so that the member counts again.
+    pub async fn finish_restore(&self) -> Result<nilhaven_api::RestoreCompletion, ClientError> {
+        let request = Request::new(Method::POST, "v1/restore-completions");
+        (self.execute(request.with_json(&nilhaven_api::RestoreCompletion {}))).await
+    }
+
     /// Creates an API token. All attempts carry one new secret, which cannot be read again.
     pub async fn create_token(
         &self,

@@ -254,10 +254,12 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
 
     /// Like [`Self::save_reports`], for reports from a backup. A store that is behind takes them too.
     /// `token_proofs` is empty, or has a result of [`Self::prove_tokens`] for each report.
+    /// See [`nilhaven_api::ReportBatchRequest::partial`] for `is_partial`.
     fn restore_reports(
         &self,
         reports: Vec<ValidReport>,
         _token_proofs: Vec<String>,
+        _is_partial: bool,
         allowance: Allowance,
     ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send {
         self.save_reports(reports, allowance)
@@ -359,6 +361,11 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
                 "this backend restores no purges".to_owned(),
             ))
         }
+    }
+
+    /// Lets the member count again after [`Self::restore_reports`] with `is_partial`.
+    fn finish_restore(&self) -> impl Future<Output = Result<(), ReportError>> + Send {
+        async { Ok(()) }
     }
 
     /// Durably starts a new history if the store is behind. Returns whether it was.

@@ -1,7 +1,8 @@
 //! Restores the files of a backup (journal/design/merging-backups.md).
 //!
-//! A store that is current counts each write at once. So the order of the writes ensures that no
-//! identifier is ever flagged that the complete restore leaves unflagged.
+//! A store that is current counts each write until a report changes, and then nothing until the restore ends.
+//! The order of the writes ensures that no identifier is ever flagged that the complete restore leaves
+//! unflagged, even if the operator abandons it.
 
 use std::{
     path::Path,
@@ -125,8 +126,9 @@ pub async fn restore_backup(
     concurrency: usize,
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<RestoreSummary, ImportError> {
-    let (source, uploader) = (source.into(), Uploader::connect(client, true).await?);
+    let (source, mut uploader) = (source.into(), Uploader::connect(client, true).await?);
     let mut store = uploader.identify_store().await?;
+    uploader.is_partial = true;
     let plan = RestorePlan::create(source.open_files(&uploader.client, keys).await?)?;
     check_import_budget(&uploader, &plan)?;
     let attempt = RestoreAttempt {
@@ -163,6 +165,9 @@ pub async fn restore_backup(
         if !is_complete {
             store = later;
             continue;
+        }
+        if !summary.new_history {
+            uploader.client.finish_restore().await?;
         }
         // This is the last request, because it can revoke the token of `client`.
         if let Some(token_line) = &plan.token_line {

@@ -72,14 +72,50 @@ impl Store {
         &self,
         reports: Vec<impl Into<RestoredReport>>,
     ) -> Result<Vec<SaveOutcome>, StoreError> {
-        let reports: Vec<RestoredReport> = reports.into_iter().map(Into::into).collect();
+        let reports = reports.into_iter().map(Into::into).collect();
+        self.write_restored_reports(reports, Operation::Restore)
+            .await
+    }
+
+    /// Like [`Self::restore_reports`]. Once it has changed a report, the store gives no levels until
+    /// [`Self::finish_restore`] or [`Self::accept_loss`], so that no verdict counts a part of a backup as the whole.
+    pub async fn restore_part(
+        &self,
+        reports: Vec<RestoredReport>,
+    ) -> Result<Vec<SaveOutcome>, StoreError> {
+        self.write_restored_reports(reports, Operation::RestorePart)
+            .await
+    }
+
+    /// Ends the effect of [`Self::restore_part`] on the levels. Repeating the call is safe.
+    pub async fn finish_restore(&self) -> Result<(), StoreError> {
+        // The node then has every acknowledged part.
+        self.read_records(|_| Ok(())).await?;
+        if self.is_restore_unfinished() {
+            self.write_operation(Operation::FinishRestore).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether this node's state awaits [`Self::finish_restore`].
+    pub fn is_restore_unfinished(&self) -> bool {
+        (self.inner.node.get_replica()).is_ok_and(|replica| {
+            (replica.storage.machine).inspect_progress(|progress| progress.is_restore_unfinished)
+        })
+    }
+
+    async fn write_restored_reports(
+        &self,
+        reports: Vec<RestoredReport>,
+        create_operation: fn(RestoredReport) -> Operation,
+    ) -> Result<Vec<SaveOutcome>, StoreError> {
         (reports.iter().enumerate())
             .try_for_each(|(position, restored)| restored.report.validate(position))?;
         let is_ordered = !(reports
             .iter()
             .map(|restored| &restored.report.content.report_id))
         .all_unique();
-        let operations = reports.into_iter().map(Operation::Restore).collect();
+        let operations = reports.into_iter().map(create_operation).collect();
         let convert_outcome = |outcome| match outcome {
             Outcome::Save(outcome) => Ok(outcome),
             _ => Err(Unavailability::InvalidMessage.into()),

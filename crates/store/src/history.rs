@@ -129,7 +129,7 @@ impl Store {
 
     /// Starts a new history from the present contents of a store that is behind, and returns `true`
     /// once the write gate has passed it and the fence has stored it.
-    /// Returns `false` if the store is not behind.
+    /// Returns `false` if the store is not behind, after [`Self::finish_restore`].
     ///
     /// With `expected_founder`, it changes no store with another [`HistoryIdentity::generation_founder`],
     /// and returns whether that generation is current. The caller's runtime needs a timer.
@@ -153,6 +153,8 @@ impl Store {
             self.wait_for_restored_levels().await?;
             self.run_on_store_thread(|node| async move { start_history(&node, founder).await })
                 .await?;
+        } else {
+            self.finish_restore().await?;
         }
         // Until the aggregators have a witness of the new history, the old one can continue.
         if is_behind || node.history.may_be_unpublished(get_epoch(node)?) {

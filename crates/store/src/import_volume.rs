@@ -34,7 +34,9 @@ impl ImportVolume {
     ) -> bool {
         let counts = operations.map(|operation| match operation {
             Operation::Save(report) => report.tokens.len(),
-            Operation::Restore(restored) => restored.report.tokens.len(),
+            Operation::Restore(restored) | Operation::RestorePart(restored) => {
+                restored.report.tokens.len()
+            }
             _ => 0,
         });
         let added_count = counts.sum::<usize>() as f64;

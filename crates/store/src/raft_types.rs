@@ -212,6 +212,9 @@ pub(crate) enum Operation {
     ChangeApproval(Approval),
     /// Repeats the purge of a backup, also for an unknown ID, unless the report is newer.
     RestorePurge(PurgedRevision),
+    /// Like [`Self::Restore`], but if it changes a report, the store gives no levels until [`Self::FinishRestore`].
+    RestorePart(RestoredReport),
+    FinishRestore,
 }
 
 impl Operation {
@@ -219,7 +222,7 @@ impl Operation {
     pub(crate) fn get_saved_report(&self) -> Option<&StoredReport> {
         match self {
             Self::Save(report) | Self::Stage(report) => Some(report),
-            Self::Restore(restored) => Some(&restored.report),
+            Self::Restore(restored) | Self::RestorePart(restored) => Some(&restored.report),
             _ => None,
         }
     }
@@ -230,7 +233,9 @@ impl Operation {
             | Self::Stage(report)
             | Self::Amend(report)
             | Self::Retokenize(report) => report.estimate_bytes(),
-            Self::Restore(restored) => restored.report.estimate_bytes() + 12,
+            Self::Restore(restored) | Self::RestorePart(restored) => {
+                restored.report.estimate_bytes() + 12
+            }
             Self::Retract { report_id } => report_id.len() + 4,
             Self::Purge { report_id, .. } => report_id.len() + 24,
             Self::RestorePurge(purge) => purge.report_id.len() + 24,

@@ -131,6 +131,11 @@ impl Store {
                 .is_ok_and(|replica| replica.storage.machine.inspect_progress(lacks_age))
     }
 
+    /// Returns whether this node is up to date, but [`Self::is_restore_unfinished`].
+    pub fn awaits_restore(&self) -> bool {
+        self.inner.node.is_up_to_date() && self.is_restore_unfinished()
+    }
+
     /// Returns the time whose levels answer a batch with the timestamp `batch_unix_ms`. That is the
     /// timestamp, so that all members change their levels in the same batch, unless the store's time
     /// contradicts it. An unknown time counts as the earliest possible one, which hides no report.

@@ -133,6 +133,7 @@ pub(super) fn build_schemas() -> Value {
     json!({
         "RetractionRestore": describe_request(retractions, &["purges"]),
         "PurgedRevision": describe_request(purge, &["history"]),
+        "RestoreCompletion": describe_request(json!({}), &[]),
         "RebuildDetails": describe_object(rebuild_details, &[]),
         "RetractionRestoreReceipt": describe_object(retracted, &[]),
         "ServiceLevel": describe_request(service_level, &[]),

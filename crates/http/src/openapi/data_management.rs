@@ -80,6 +80,15 @@ pub(super) fn build_paths() -> Value {
         "LossAcceptanceReceipt",
     )
     .with_problems(&[NotSaved]);
+    let finish_restore = Operation::new("finishRestore", "End a restore of batches with `partial`")
+        .with_scope(Scope::Admin)
+        .with_body("RestoreCompletion")
+        .with_json(
+            200,
+            "The member counts in verdicts again.",
+            "RestoreCompletion",
+        )
+        .with_problems(&[NotSaved]);
     let confirm_time = Operation::new("confirmTime", "Confirm that the wall clocks are right")
         .with_scope(Scope::Admin)
         .with_body("TimeConfirmationRequest")
@@ -151,6 +160,7 @@ pub(super) fn build_paths() -> Value {
         "/v1/report-purges": {"post": purge.build()},
         "/v1/compactions": {"post": compact.build()},
         "/v1/rescorings": {"post": rescore.build()},
+        "/v1/restore-completions": {"post": finish_restore.build()},
         "/v1/loss-acceptances": {"post": accept_loss.build()},
         "/v1/time-confirmations": {"post": confirm_time.build()},
         "/v1/manifest-approvals": {"post": approve.build()},

@@ -294,6 +294,7 @@ fn build_report_schemas() -> Value {
         ]),
         "allowance": allow_null(describe_enum(&[Allowance::Live, Allowance::Import])),
         "restore": {"type": ["boolean", "null"], "description": "Also accept identifiers that only an earlier release accepted."},
+        "partial": {"type": ["boolean", "null"], "description": "With `restore` and the scope `admin`: once a report has changed, verdicts omit the member until `finishRestore`."},
         "token_proofs": {
             "type": ["array", "null"], "items": {"type": "string"},
             "description": "With `restore`, the export's string for each report. A proven token needs no OPRF.",
@@ -327,7 +328,7 @@ fn build_report_schemas() -> Value {
         })),
         "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens", "service_levels", "suspended_identifiers"]].concat()),
         "ReportReceipt": describe_object(receipt, &[]),
-        "ReportBatchRequest": describe_request(batch, &["allowance", "restore", "token_proofs"]),
+        "ReportBatchRequest": describe_request(batch, &["allowance", "restore", "token_proofs", "partial"]),
         "ReportBatchResponse":
             describe_object(json!({"results": describe_array("ReportReceipt")}), &[]),
         "ReportStateResponse": describe_object(
@@ -391,6 +392,7 @@ fn build_status_schemas() -> Value {
         "compacted_index": describe_count("The files hold nothing erased before this log index."),
         "storage_key": describe_type("string", "ID of the key of the files; during a rotation, the previous one."),
         "scorer_overridden": describe_type("boolean", "The member uses another scorer than this node's."),
+        "restore_unfinished": describe_type("boolean", "Verdicts omit the member, because a restore has changed its reports and has not ended."),
         "report_age_pending": describe_type("boolean", "Some reports still expire by an earlier `max_report_age_days`."),
         "scorer_differs_from_recommended": describe_type("boolean", "The member uses another scorer than `recommended_scorer`."),
         "unscored_count": describe_count("Identifiers that await the scoring service."),

@@ -1,10 +1,10 @@
-//! `POST /v1/audit-restores` and `POST /v1/backup-checks`, and the checks that the backup routes share.
+//! `POST /v1/audit-restores`, `POST /v1/restore-completions` and `POST /v1/backup-checks`, and the checks that the backup routes share.
 
 use hyper::Uri;
-use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_PAGE_AUDIT_ENTRIES};
+use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BODY_BYTES, MAX_PAGE_AUDIT_ENTRIES};
 use nilhaven_api::{
     ApprovalAction, AuditAction, AuditRestore, AuditRestoreReceipt, BACKUP_VERSION,
-    BackupCheckReceipt, FieldError, ProblemCode, Scope,
+    BackupCheckReceipt, FieldError, ProblemCode, RestoreCompletion, Scope,
 };
 
 use super::authorization::{GuardedBody, Requester};
@@ -72,6 +72,17 @@ pub(super) async fn restore_audit_entries(
     entry.with_detail(entry_count).record(backend).await?;
     let restored = backend.restore_audit_entries(restore).await?;
     Ok(create_json_response(&AuditRestoreReceipt { restored }))
+}
+
+pub(super) async fn finish_restore(
+    backend: &impl MemberBackend,
+    caller: Requester,
+    body: GuardedBody<'_, impl MemberBackend>,
+) -> Result<Response, Rejection> {
+    let completion: RestoreCompletion = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    caller.audit(AuditAction::Restore).record(backend).await?;
+    backend.finish_restore().await?;
+    Ok(create_json_response(&completion))
 }
 
 pub(super) async fn check_backup(

@@ -247,9 +247,20 @@ impl<B: MemberBackend> MemberRouter<B> {
                     .await?;
                 backup::restore_audit_entries(&*self.backend, caller, body).await
             }
-            (_, "/v1/backup-keys" | "/v1/backup-checks" | "/v1/audit-restores", _) => {
-                Ok(reject_method("POST"))
+            (&Method::POST, "/v1/restore-completions", _) => {
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                backup::finish_restore(&*self.backend, caller, body).await
             }
+            (
+                _,
+                "/v1/backup-keys"
+                | "/v1/backup-checks"
+                | "/v1/audit-restores"
+                | "/v1/restore-completions",
+                _,
+            ) => Ok(reject_method("POST")),
             (&Method::GET, "/v1/dispute-backup", _) => {
                 authorize(Access::Read(Scope::Admin)).await?;
                 dispute_backup::back_up_disputes(&*self.backend, request.uri()).await

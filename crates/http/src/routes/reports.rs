@@ -121,13 +121,20 @@ impl<B: MemberBackend> ReportRoutes<B> {
             let detail = "restoring an amended report needs a token with the scope `report`";
             return Err(Rejection::new(ProblemCode::Forbidden, detail));
         }
+        if batch.partial && !batch.restore {
+            return Err(FieldError::new("partial", "expected only with `restore`").into());
+        }
+        if batch.partial && !caller.scopes.permits(Scope::Admin) {
+            let detail = "a batch with `partial` needs a token with the scope `admin`";
+            return Err(Rejection::new(ProblemCode::Forbidden, detail));
+        }
         let (allowance, token_proofs) = (batch.allowance, std::mem::take(&mut batch.token_proofs));
         if !(token_proofs.is_empty() || batch.restore && token_proofs.len() == batch.reports.len())
         {
             let cause = "expected one for each report, and only with `restore`";
             return Err(FieldError::new("token_proofs", cause).into());
         }
-        let restored_proofs = batch.restore.then_some(token_proofs);
+        let restored_proofs = batch.restore.then_some((token_proofs, batch.partial));
         let reports = self.validate_batch(batch).await?;
         let action = match restored_proofs.is_some() {
             true => AuditAction::Restore,
@@ -193,19 +200,19 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
     }
 
-    /// `restored_proofs` is `None` unless the reports come from a backup.
+    /// `restored_proofs` is `None` unless the reports come from a backup. It also says whether the batch is partial.
     async fn save_valid_reports(
         &self,
         reports: Vec<ValidReport>,
         allowance: Allowance,
-        restored_proofs: Option<Vec<String>>,
+        restored_proofs: Option<(Vec<String>, bool)>,
     ) -> Result<Vec<ReportReceipt>, Rejection> {
         let report_ids = list_report_ids(&reports);
         let write = async {
             match restored_proofs {
-                Some(proofs) => {
+                Some((proofs, is_partial)) => {
                     self.backend
-                        .restore_reports(reports, proofs, allowance)
+                        .restore_reports(reports, proofs, is_partial, allowance)
                         .await
                 }
                 None => self.backend.save_reports(reports, allowance).await,

@@ -35,6 +35,7 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "POST /v1/time-confirmations",
         "POST /v1/rescorings",
         "POST /v1/loss-acceptances",
+        "POST /v1/restore-completions",
         "POST /v1/manifest-approvals",
         "POST /v1/audit-prunings",
         "POST /v1/approvals",

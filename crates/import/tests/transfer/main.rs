@@ -52,6 +52,7 @@ struct Member {
     /// Whether reading a report is forbidden, as with a `submit` token.
     forbids_reads: bool,
     is_behind: bool,
+    is_restore_unfinished: bool,
     /// The bytes of the fingerprint key.
     key_byte: u8,
     service_levels: Vec<nilhaven_api::ServiceLevel>,
@@ -75,6 +76,7 @@ async fn save_batch(
         return StatusCode::UNPROCESSABLE_ENTITY.into_response();
     }
     let mut member = member.lock();
+    member.is_restore_unfinished |= batch.partial;
     if batch
         .reports
         .iter()
@@ -231,6 +233,11 @@ async fn accept_loss(
     Ok(Json(LossAcceptanceReceipt { new_history }))
 }
 
+async fn finish_restore(State(member): State<SharedMember>) -> Json<RestoreCompletion> {
+    member.lock().is_restore_unfinished = false;
+    Json(RestoreCompletion {})
+}
+
 /// Returns pages of 700 IDs, or a permanent error if the store is behind.
 async fn list_reports(
     State(member): State<SharedMember>,
@@ -286,6 +293,7 @@ async fn start_member() -> (Client, SharedMember) {
         .route("/v1/backup-keys", post(backup_encryption::get_backup_key))
         .merge(backup_contents::create_router())
         .route("/v1/loss-acceptances", post(accept_loss))
+        .route("/v1/restore-completions", post(finish_restore))
         .route("/v1/report-changes", get(followed_backups::list_changes))
         .route("/v1/report-state", get(get_report_state))
         .route("/v1/reports", get(list_reports))

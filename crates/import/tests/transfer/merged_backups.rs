@@ -204,3 +204,15 @@ async fn an_earlier_version_of_a_segment_restores_nothing() {
     );
     assert!(member.lock().reports.is_empty());
 }
+
+#[tokio::test]
+async fn a_current_member_counts_only_after_the_last_report() {
+    let files = ["a", "b"].map(|id| ("0", vec![create_report_line(id, "d-1", 1)]));
+    let (directory, (client, member)) = (write_directory(4, &files), start_member().await);
+    for failing_id in [Some("b".to_owned()), None] {
+        member.lock().failing_id = failing_id.clone();
+        let result = restore_backup(&client, directory.path(), None, 1, |_, _| {}).await;
+        assert_eq!(result.is_err(), failing_id.is_some());
+        assert_eq!(member.lock().is_restore_unfinished, failing_id.is_some());
+    }
+}

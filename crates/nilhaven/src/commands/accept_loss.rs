@@ -9,6 +9,8 @@ use crate::output::print_result;
 pub const NEW_HISTORY_MESSAGE: &str =
     "started a new history: the member counts again, with the reports that its store has now";
 
+pub const UNFINISHED_RESTORE_MESSAGE: &str = "a restore has not finished, and verdicts omit this member until it has; if it has failed, repeat it, or run `nilhaven accept-loss` to continue with the present reports";
+
 #[derive(clap::Args)]
 pub struct AcceptLossArgs {
     /// Fail unless the store has this ID, which `nilhaven restore` prints, and so has kept the restored reports.

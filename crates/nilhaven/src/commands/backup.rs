@@ -11,7 +11,7 @@ use nilhaven_import::{
     follow_backup, restore_backup, write_backup,
 };
 
-use super::accept_loss::NEW_HISTORY_MESSAGE;
+use super::accept_loss::{NEW_HISTORY_MESSAGE, UNFINISHED_RESTORE_MESSAGE};
 use super::import::{UploadArgs, format_outcomes};
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
@@ -140,7 +140,14 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
     };
     let concurrency = args.upload.concurrency.into();
     let summary = block_on(async {
-        Ok(restore_backup(&client, source, keys.as_ref(), concurrency, on_progress).await?)
+        let result = restore_backup(&client, source, keys.as_ref(), concurrency, on_progress).await;
+        if result.is_err()
+            && let Ok(status) = client.get_status().await
+            && (status.node.store).is_some_and(|store| store.restore_unfinished)
+        {
+            eprintln!("warning: {UNFINISHED_RESTORE_MESSAGE}");
+        }
+        Ok(result?)
     })?;
     let new_history = (summary.new_history).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
     let disputes = match summary.disputes_skipped {

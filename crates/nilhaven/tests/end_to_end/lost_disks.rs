@@ -562,3 +562,62 @@ fn restore_keeps_a_report_that_reuses_the_id_of_a_lost_one() {
     let report = cluster.send_until_available(NODES[0], "GET", "/v1/reports/case-1", "");
     assert_eq!(report.json["identifiers"][0]["value"], "later-mule");
 }
+
+#[test]
+fn verdicts_omit_a_current_member_from_its_first_restored_report_until_the_restore_ends() {
+    let cluster = TestCluster::start();
+    let directory = TestDirectory::create();
+    let backup = directory.join("backup").display().to_string();
+    cluster.save_report(NODES[0], "case-0", &["earlier-mule"]);
+    run_command(&cluster, &["backup", &backup]).unwrap();
+    cluster.wait_for_coverage(NODES[0]);
+    let restore_part = |report_id: &str, device: &str| {
+        let report = build_report(report_id, &[device]);
+        let batch = serde_json::json!({"reports": [report], "restore": true, "partial": true});
+        let response =
+            cluster.send_until_available(NODES[1], "POST", "/v1/reports/batch", &batch.to_string());
+        assert_eq!(response.status, 200, "{response:?}");
+    };
+    let wait_for_complete_flag = |device: &str| {
+        wait_until("a complete verdict with the flag", || {
+            let verdict = cluster.query_once("m00-0", &build_query(&[device])).json;
+            let is_expected =
+                verdict["complete"] == true && verdict["identifiers"][0]["flagged_by"] == 1;
+            is_expected.then_some(()).ok_or(verdict)
+        })
+    };
+    restore_part("case-0", "earlier-mule");
+    assert_eq!(
+        get_store_status(&cluster, NODES[1])["restore_unfinished"],
+        false
+    );
+
+    for (index, command) in [&["restore", &backup][..], &["accept-loss"]]
+        .into_iter()
+        .enumerate()
+    {
+        let device = format!("mule-{index}");
+        restore_part(&format!("restored-{index}"), &device);
+        // The nodes still take reports from a load balancer.
+        cluster.wait_for_nodes(&NODES);
+        cluster.save_report(NODES[2], &format!("live-{index}"), &["live-mule"]);
+        // Until the withdrawal reaches them, the holders answer with the levels from before the restore.
+        wait_until("a verdict that omits the member", || {
+            // Without the member's cohort, only queries of the next cohort reach k.
+            let verdict = cluster.query_once("m02-0", &build_query(&[&device])).json;
+            assert_ne!(verdict["identifiers"][0]["flagged_by"], 1, "{verdict}");
+            (verdict["complete"] == false).then_some(()).ok_or(verdict)
+        });
+        wait_until("the withdrawal", || {
+            let status = cluster.send(NODES[1], "GET", "/v1/status", "").text;
+            status.contains("withdrawn").then_some(()).ok_or(status)
+        });
+        assert_eq!(
+            get_store_status(&cluster, NODES[1])["restore_unfinished"],
+            true
+        );
+        run_command(&cluster, command).unwrap();
+        wait_for_complete_flag(&device);
+        cluster.wait_for_coverage(NODES[0]);
+    }
+}

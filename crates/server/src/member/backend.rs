@@ -75,6 +75,7 @@ impl Node {
             identifier_count: status.token_count,
             scorer_overridden: status.is_scorer_overridden,
             report_age_pending: self.store.is_report_age_pending(self.get_max_report_age()),
+            restore_unfinished: self.store.awaits_restore(),
             scorer_differs_from_recommended: self
                 .store
                 .get_scorer()
@@ -140,13 +141,13 @@ impl NodeBackend for Node {
         }
         let wait = self.describe_recovery_wait();
         reasons.extend(wait.clone());
-        let awaits_report_age = self.store.awaits_report_age();
+        let awaits_bulk_change = self.store.awaits_report_age() || self.store.awaits_restore();
         if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {
             reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
         } else if self.store.awaits_first_sweep() {
             reasons.push("the scoring service has not finished its first sweep".to_owned());
-        } else if awaits_report_age {
-            // Like an approval, the sweep must not keep the load balancer's reports away.
+        } else if awaits_bulk_change {
+            // Like an approval, a sweep or a restore must not keep the load balancer's reports away.
         } else if wait.is_none() && self.store.is_expiry_uncertain() {
             let cause = self.agreed_clock.describe_error();
             let cause = cause.as_deref().unwrap_or("their expiry is overdue");
@@ -162,7 +163,7 @@ impl NodeBackend for Node {
         // A node that only awaits an approval must keep receiving reports from its load balancer.
         if reasons.is_empty()
             && !is_announced
-            && !awaits_report_age
+            && !awaits_bulk_change
             && !self.manifests.get_versions().awaits_approval()
         {
             reasons.push("the node is not offering to score batches".to_owned());
@@ -360,10 +361,22 @@ impl MemberBackend for Node {
         &self,
         reports: Vec<ValidReport>,
         token_proofs: Vec<String>,
+        is_partial: bool,
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         self.check_history_for_write(true).await?;
-        (self.tokenize_and_restore(reports, &token_proofs, convert_allowance(allowance))).await
+        (self.tokenize_and_restore(
+            reports,
+            &token_proofs,
+            is_partial,
+            convert_allowance(allowance),
+        ))
+        .await
+    }
+
+    async fn finish_restore(&self) -> Result<(), ReportError> {
+        self.check_history_for_write(false).await?;
+        (self.store.finish_restore().await).map_err(convert_write_error)
     }
 
     async fn prove_tokens(&self, saved: &[SavedReport]) -> Result<Vec<String>, Unavailable> {

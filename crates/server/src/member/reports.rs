@@ -51,15 +51,20 @@ impl Node {
         &self,
         reports: Vec<ValidReport>,
         token_proofs: &[String],
+        is_partial: bool,
         allowance: Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let write = |reports: Vec<StoredReport>| {
+        let write = |reports: Vec<StoredReport>| async move {
             let mut texts = token_proofs.iter();
             let restored = reports.into_iter().map(|report| RestoredReport {
                 report,
                 provenance: Provenance::split_token_proof(texts.next().map_or("", |text| text)).1,
             });
-            self.store.restore_reports(Vec::from_iter(restored))
+            let restored = Vec::from_iter(restored);
+            match is_partial {
+                true => self.store.restore_part(restored).await,
+                false => self.store.restore_reports(restored).await,
+            }
         };
         self.tokenize_and_write(reports, token_proofs, allowance, write)
             .await

@@ -31,8 +31,11 @@ impl Progress {
 }
 
 impl LevelRules {
-    /// Returns `None` without [`Progress::get_usable_scorer`].
+    /// Returns `None` without [`Progress::get_usable_scorer`], and during a restore.
     pub(super) fn new(progress: &Progress, shards: &Shards) -> Option<Self> {
+        if progress.is_restore_unfinished {
+            return None;
+        }
         Some(Self {
             scorer: progress.get_usable_scorer()?.clone(),
             visibility: Visibility::new(shards),

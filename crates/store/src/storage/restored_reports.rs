@@ -72,6 +72,19 @@ impl Transaction<'_> {
         Ok(outcome)
     }
 
+    pub(super) fn restore_part(&mut self, restored: &RestoredReport) -> io::Result<SaveOutcome> {
+        let outcome = self.restore_report(restored)?;
+        if matches!(outcome, SaveOutcome::Created | SaveOutcome::Amended) {
+            self.set_restore_unfinished(true);
+        }
+        Ok(outcome)
+    }
+
+    pub(super) fn set_restore_unfinished(&mut self, is_unfinished: bool) {
+        self.are_rules_changed |= self.progress.is_restore_unfinished != is_unfinished;
+        self.progress.is_restore_unfinished = is_unfinished;
+    }
+
     /// Returns whether the revisions cannot decide between `saved`, which was written in `saved_history`, and
     /// `restored`: they amend different reports, or a later history has written the lower one.
     pub(super) fn has_diverged(

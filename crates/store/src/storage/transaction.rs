@@ -198,6 +198,11 @@ impl<'a> Transaction<'a> {
         let apply_operation = |operation: &Operation| match operation {
             Operation::Save(report) => self.save_report(report, None).map(Outcome::Save),
             Operation::Restore(restored) => self.restore_report(restored).map(Outcome::Save),
+            Operation::RestorePart(restored) => self.restore_part(restored).map(Outcome::Save),
+            Operation::FinishRestore => {
+                self.set_restore_unfinished(false);
+                Ok(Outcome::Applied(true))
+            }
             Operation::Stage(report) => self.stage_report(report).map(Outcome::Save),
             Operation::CommitStaged { log_index } => {
                 Ok(Outcome::Applied(self.commit_staged(*log_index)))
@@ -307,6 +312,7 @@ impl<'a> Transaction<'a> {
             }
             Operation::StartHistory => {
                 self.progress.write_history = get_history_number(self.progress.epoch) as u32;
+                self.set_restore_unfinished(false);
                 self.drop_inherited_approvals()?;
                 Ok(Outcome::Applied(true))
             }
@@ -579,6 +585,10 @@ impl<'a> Transaction<'a> {
             .into_rows()
             .chain(tally_rows)
             .chain(self.pending_schedules.list_rows());
+        // No lookup may see the first restored reports.
+        if self.are_rules_changed && self.progress.is_restore_unfinished {
+            self.state.update_rules(&self.progress, &self.shards);
+        }
         self.state.commit(rows, &changes, &self.progress)?;
         for (lane, due_ms) in self.queued_due_times {
             self.state.lane_starts.record_row(lane, due_ms);

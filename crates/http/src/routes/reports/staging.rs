@@ -27,6 +27,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             allowance: Allowance::Import,
             restore: false,
             token_proofs: Vec::new(),
+            partial: false,
         };
         let reports = self.validate_batch(batch).await?;
         let (report_ids, mut positions) = (list_report_ids(&reports), Vec::new());

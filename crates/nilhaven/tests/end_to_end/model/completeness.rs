@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use super::kinds::ProcedureKind::{
     AcceptOldDisks, BackUpDifferential, BackUpFull, ChangeMaxAge, Compact, RestoreFull,
+    RestoreIntoCurrentStore,
 };
 use super::kinds::WriteKind::{
     Amend, ChangeLevel, ChangeLevels, CreateToken, GrantApproval, OpenDispute, PruneAudit, Purge,
@@ -45,6 +46,7 @@ const ROUTES: &[(&str, Source)] = &[
     ("createToken", Write(CreateToken)),
     ("decideDispute", Write(Suspend)),
     ("explainPayment", READ),
+    ("finishRestore", Procedure(RestoreIntoCurrentStore)),
     ("getBackupKey", Procedure(BackUpFull)),
     ("getFlagDetails", READ),
     ("normalizeIdentifiers", READ),
@@ -104,6 +106,7 @@ const OPERATIONS: &[(&str, Source)] = &[
     ("Self::Compact", Procedure(Compact)),
     ("Self::DiscardShards", SCORING),
     ("Self::Dispute", Write(OpenDispute)),
+    ("Self::FinishRestore", Procedure(RestoreIntoCurrentStore)),
     ("Self::MergeStatistics", Write(RecordOutcome)),
     ("Self::PruneAudit", Write(PruneAudit)),
     ("Self::Purge", Write(Purge)),
@@ -112,6 +115,7 @@ const OPERATIONS: &[(&str, Source)] = &[
     ("Self::RequestSweep", SCORING),
     ("Self::Restore", Procedure(RestoreFull)),
     ("Self::RestoreAuditEntry", Procedure(RestoreFull)),
+    ("Self::RestorePart", Procedure(RestoreIntoCurrentStore)),
     ("Self::RestorePurge", Procedure(RestoreFull)),
     ("Self::RestoreServiceLevel", SCORING),
     ("Self::Retokenize", UPGRADE),
