@@ -1,10 +1,12 @@
 //! Detects that this process was resumed from a memory snapshot, and has forgotten what it did afterwards.
 //!
 //! An endpoint sends numbered cookies among its frames, and a peer returns the last one when it connects again.
+//! It also returns those of the node's earlier processes, since a snapshot can be resumed after a restart.
 //! A resumed process cannot continue a TLS session that has advanced, so it meets that check before any frame of
 //! a peer that heard it after the snapshot. See `journal/bugs/memory-snapshot.md`.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
@@ -12,14 +14,15 @@ use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
 use parking_lot::Mutex;
 
-use crate::framing::{COOKIE_BYTES, Cookie};
+use crate::framing::{COOKIE_BYTES, Cookie, ReturnedCookies};
 
 /// The least time between two cookies on a connection.
 pub(crate) const COOKIE_INTERVAL: Duration = Duration::from_millis(100);
 /// A cookie needs received data since the last one, so a resumed process sends fewer than this on a dead connection.
 const MAX_RECENT_COOKIES: usize = 16;
-/// The number and the nonce, which the rest of a cookie authenticates.
+/// The number, the process ID and the nonce, which the rest of a cookie authenticates.
 const CONTENT_BYTES: usize = 16;
+const PROCESS_ID_RANGE: Range<usize> = 8..12;
 
 static ROLLBACK_HANDLER: OnceLock<fn(NodeId)> = OnceLock::new();
 
@@ -39,13 +42,15 @@ pub(crate) fn report_rollback(peer: NodeId) {
 struct PeerCookies {
     sent_count: u64,
     recently_sent: VecDeque<Cookie>,
-    last_received: Cookie,
+    last_received: ReturnedCookies,
 }
 
 /// The cookies of one endpoint.
 pub(crate) struct CookieJar {
     /// Random, so that no peer can forge a cookie, and those of earlier processes are not authentic.
     key: [u8; blake3::KEY_LEN],
+    /// Random, so that a peer can tell the cookies of two processes apart.
+    process_id: u32,
     peers: Mutex<HashMap<NodeId, PeerCookies>>,
 }
 
@@ -53,6 +58,7 @@ impl CookieJar {
     pub(crate) fn new() -> Self {
         Self {
             key: rand::random(),
+            process_id: rand::random(),
             peers: Mutex::default(),
         }
     }
@@ -71,10 +77,14 @@ impl CookieJar {
         let nonce = SystemTime::UNIX_EPOCH
             .elapsed()
             .unwrap_or_default()
-            .as_nanos() as u64;
+            .as_nanos() as u32;
         let mut peers = self.peers.lock();
         let cookies = peers.entry(peer).or_default();
-        let content = [cookies.sent_count, nonce].map(u64::to_be_bytes);
+        let content = [
+            cookies.sent_count,
+            u64::from(self.process_id) << 32 | u64::from(nonce),
+        ]
+        .map(u64::to_be_bytes);
         let cookie = self.authenticate_content(peer, content.as_flattened());
         cookies.sent_count += 1;
         if cookies.recently_sent.len() == MAX_RECENT_COOKIES {
@@ -85,15 +95,18 @@ impl CookieJar {
     }
 
     pub(crate) fn store_received(&self, peer: NodeId, cookie: Cookie) {
-        self.peers.lock().entry(peer).or_default().last_received = cookie;
+        let mut peers = self.peers.lock();
+        let received = &mut peers.entry(peer).or_default().last_received;
+        let replaced_index = (received.iter())
+            .position(|other| other[PROCESS_ID_RANGE] == cookie[PROCESS_ID_RANGE])
+            .unwrap_or(received.len() - 1);
+        received[..=replaced_index].rotate_right(1);
+        received[0] = cookie;
     }
 
-    /// Returns the last cookie from `peer`, or zeros.
-    pub(crate) fn get_received(&self, peer: NodeId) -> Cookie {
+    pub(crate) fn get_received(&self, peer: NodeId) -> ReturnedCookies {
         let peers = self.peers.lock();
-        peers
-            .get(&peer)
-            .map_or([0; _], |cookies| cookies.last_received)
+        (peers.get(&peer)).map_or_else(Default::default, |cookies| cookies.last_received)
     }
 
     /// Returns whether `cookie` is from this process, which does not remember having sent it to `peer`.
@@ -132,6 +145,7 @@ mod tests {
             (0..50).for_each(|_| _ = original.create_cookie(PEER));
             let resumed = CookieJar {
                 key: original.key,
+                process_id: original.process_id,
                 peers: original.peers.lock().clone().into(),
             };
             let cookies = Vec::from_iter((0..later_count).map(|_| original.create_cookie(PEER)));
@@ -142,6 +156,22 @@ mod tests {
                     .all(|cookie| resumed.proves_rollback(PEER, cookie))
             );
         }
+    }
+
+    #[test]
+    fn peer_keeps_the_proof_across_restarts_of_the_node() {
+        let (original, peer) = (CookieJar::new(), CookieJar::new());
+        let restarted = [(); 3].map(|()| CookieJar::new());
+        for jar in [&original].into_iter().chain(&restarted) {
+            (0..50).for_each(|_| peer.store_received(PEER, jar.create_cookie(PEER)));
+        }
+        let is_rolled_back = |jar: &CookieJar| {
+            (peer.get_received(PEER).iter()).any(|cookie| jar.proves_rollback(PEER, cookie))
+        };
+        assert!(!is_rolled_back(&original));
+        original.forget_sent();
+        assert!(is_rolled_back(&original));
+        assert!(!restarted.iter().any(is_rolled_back));
     }
 
     #[test]

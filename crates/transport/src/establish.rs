@@ -22,7 +22,7 @@ use crate::connection::Connection;
 use crate::cookies::report_rollback;
 use crate::endpoint::Shared;
 use crate::error::{ConnectionError, TrustError};
-use crate::framing::{Cookie, FRAMING_VERSION};
+use crate::framing::{FRAMING_VERSION, ReturnedCookies};
 use crate::link::Link;
 use crate::socket::create_socket;
 use crate::trust::read_node_id;
@@ -182,7 +182,11 @@ async fn accept_session(
     let peer = read_node_id(get_peer_certificate(stream.get_ref().1)?)?;
     shared.wait_until_healed(Some(peer)).await;
     check_protocol(shared, stream.get_ref().1)?;
-    let preamble = [&[FRAMING_VERSION][..], &shared.cookies.get_received(peer)].concat();
+    let preamble = [
+        &[FRAMING_VERSION][..],
+        shared.cookies.get_received(peer).as_flattened(),
+    ]
+    .concat();
     stream.write_all(&preamble).await?;
     stream.flush().await?;
     check_returned_cookie(shared, peer, &mut stream).await?;
@@ -194,15 +198,15 @@ async fn accept_session(
     })
 }
 
-/// Reads the cookie that `peer` returns, and ends the endpoint if it is from a forgotten part of this process.
+/// Reads the cookies that `peer` returns, and ends the endpoint if one is from a forgotten part of this process.
 async fn check_returned_cookie(
     shared: &Shared,
     peer: NodeId,
     stream: &mut (impl AsyncRead + Unpin),
 ) -> Result<(), ConnectionError> {
-    let mut cookie = Cookie::default();
-    stream.read_exact(&mut cookie).await?;
-    if shared.cookies.proves_rollback(peer, &cookie) {
+    let mut cookies = ReturnedCookies::default();
+    stream.read_exact(cookies.as_flattened_mut()).await?;
+    if (cookies.iter()).any(|cookie| shared.cookies.proves_rollback(peer, cookie)) {
         shared.shutdown();
         report_rollback(peer);
         return Err(ConnectionError::RolledBack);
@@ -280,7 +284,9 @@ async fn dial_session(
     complete_handshake(shared, async {
         let mut stream = shared.connector.connect(name, socket).await?;
         check_protocol(shared, stream.get_ref().1)?;
-        stream.write_all(&shared.cookies.get_received(peer)).await?;
+        stream
+            .write_all(shared.cookies.get_received(peer).as_flattened())
+            .await?;
         stream.flush().await?;
         let version = stream.read_u8().await?;
         if version != FRAMING_VERSION {

@@ -1,11 +1,11 @@
-//! The byte stream inside TLS. The accepting side sends [`FRAMING_VERSION`], and each side returns the last
-//! [`Cookie`] that it has from the other. Both then send frames, each a 4-byte big-endian length followed by the
+//! The byte stream inside TLS. The accepting side sends [`FRAMING_VERSION`], and each side sends its
+//! [`ReturnedCookies`]. Both then send frames, each a 4-byte big-endian length followed by the
 //! payload. The length of a new cookie has its highest bit set.
 
 use std::borrow::Cow;
 
 /// The version of this framing. Receiving it also tells the dialer that its certificate was accepted.
-pub const FRAMING_VERSION: u8 = 2;
+pub const FRAMING_VERSION: u8 = 3;
 
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
@@ -15,6 +15,9 @@ pub const COOKIE_BYTES: usize = 32;
 
 /// Shows how far its sender's process had got. Only that process can read it.
 pub type Cookie = [u8; COOKIE_BYTES];
+
+/// The last cookie of each of a peer's last processes, from the newest. Zeros stand for none.
+pub type ReturnedCookies = [Cookie; 4];
 
 const COOKIE_HEADER: [u8; HEADER_BYTES] = [0x80, 0, 0, COOKIE_BYTES as u8];
 const HEADER_BYTES: usize = size_of::<u32>();

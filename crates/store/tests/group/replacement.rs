@@ -113,6 +113,50 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
     assert_eq!(saved_rows, rows);
 }
 
+#[tokio::test]
+async fn intact_node_that_needs_a_snapshot_has_every_write_after_the_loss_of_both_other_disks() {
+    let mut group = Group::new(3);
+    group.options.retained_log_bytes = 0;
+    group.start_all().await;
+    let leader = group.find_leader().await;
+    let lagging = (leader + 1) % 3;
+    save_with_retries(group.get_store(leader), create_reports(0..10)).await;
+    group.kill_node(lagging);
+    // Two nodes commit these entries without acknowledging them, and purge them before the timeout.
+    for numbers in [100..110, 110..120] {
+        assert!(
+            group
+                .get_store(leader)
+                .save_reports(create_reports(numbers))
+                .await
+                .is_err()
+        );
+    }
+    let blocker = group.get_data_directory(lagging).join("partial-state");
+    fs::write(&blocker, "").unwrap();
+    group.start_node(lagging);
+    let leader = group.get_store(leader);
+    save_with_retries(leader, create_reports(10..12)).await;
+    leader.retract_report("report-1").await.unwrap();
+    group.witness.send_replace(leader.get_leader_witness());
+    assert_eq!(group.get_store(lagging).get_status().role, Role::Joining);
+    assert!(count_copies(&group, lagging) >= 2);
+
+    group.kill_all();
+    group.erase_disk((lagging + 1) % 3);
+    group.erase_disk((lagging + 2) % 3);
+    fs::remove_file(blocker).unwrap();
+    group.start_stopped_nodes();
+    wait_until("the group is behind", || {
+        (group.list_running()).all(|(_, store)| store.check_history() == Err(HistoryError::Behind))
+    })
+    .await;
+    assert!(group.get_store(0).accept_loss(None).await.unwrap());
+    for token_number in 0..12 {
+        (group.wait_for_report_count(token_number, u8::from(token_number != 1))).await;
+    }
+}
+
 /// Starts `node` on a slow link. Once its transfer has reached the records, returns the ID of their data key.
 async fn start_slow_transfer(group: &mut Group, node: usize) -> Vec<u8> {
     group.start_node(node);

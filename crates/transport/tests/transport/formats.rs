@@ -20,11 +20,11 @@ fn decode_stream(stream: &[u8], chunk_bytes: usize) -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn framing_version_2_fixture_decodes_and_encodes() {
-    let fixture = include_bytes!("../fixtures/framing-v2.bin");
+fn framing_version_3_fixture_decodes_and_encodes() {
+    let fixture = include_bytes!("../fixtures/framing-v3.bin");
     let expected = [b"hello".to_vec(), Vec::new(), (0..=255).collect()];
     assert_eq!(
-        decode_stream(&fixture[1 + COOKIE_BYTES..], usize::MAX),
+        decode_stream(&fixture[1 + 4 * COOKIE_BYTES..], usize::MAX),
         expected
     );
     let mut encoded = Vec::new();
@@ -33,7 +33,7 @@ fn framing_version_2_fixture_decodes_and_encodes() {
     }
     prepend_cookie([7; _], &mut encoded);
     assert_eq!(
-        [&[FRAMING_VERSION][..], &[0; COOKIE_BYTES], &encoded].concat(),
+        [&[FRAMING_VERSION][..], &[0; 4 * COOKIE_BYTES], &encoded].concat(),
         fixture
     );
 }

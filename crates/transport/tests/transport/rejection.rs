@@ -72,9 +72,9 @@ impl Fixture {
 
     async fn connect_raw_member(&mut self) -> TlsStream<TcpStream> {
         let mut stream = self.connect_stock_client(vec![PROTOCOL.into()]).await;
-        stream.write_all(&[0; 32]).await.unwrap();
-        assert_eq!(stream.read_u8().await.unwrap(), 2);
-        stream.read_exact(&mut [0; 32]).await.unwrap();
+        stream.write_all(&[0; 128]).await.unwrap();
+        assert_eq!(stream.read_u8().await.unwrap(), 3);
+        stream.read_exact(&mut [0; 128]).await.unwrap();
         self.server.expect_event(Event::Connected(MEMBER)).await;
         stream
     }
