@@ -89,7 +89,8 @@ impl Client {
         &self,
         after: &str,
     ) -> Result<nilhaven_api::ReportChanges, ClientError> {
-        let request = Request::new(Method::GET, "v1/report-changes");
+        let request = Request::new(Method::GET, "v1/report-changes")
+            .with_parameter("backup_version", nilhaven_api::BACKUP_VERSION);
         self.execute(request.with_parameter("after", after)).await
     }
 

@@ -126,14 +126,7 @@ pub(super) fn build_paths() -> Value {
         .with_body_problems()
         .with_problems(&[TokenNotFound, TokenConflict, NotSaved]);
     let back_up_tokens = Operation::new("backUpTokens", "Export the member's API tokens")
-        .with_field(
-            "parameters",
-            json!([{
-                "name": "backup_version", "in": "query", "required": true,
-                "description": "The version of the backup that the client writes.",
-                "schema": {"type": "integer", "enum": [nilhaven_api::BACKUP_VERSION]},
-            }]),
-        )
+        .with_field("parameters", json!([describe_backup_version()]))
         .with_scope(Scope::Admin)
         .with_json(
             200,
@@ -274,5 +267,13 @@ pub(super) fn build_schemas() -> Value {
         "TokenBackup": describe_request(token_backup, &["history"]),
         "TokenRestoreReceipt": describe_object(token_receipt, &[]),
         "TokenList": describe_object(json!({"tokens": describe_array("TokenInfo")}), &[]),
+    })
+}
+
+pub(super) fn describe_backup_version() -> Value {
+    json!({
+        "name": "backup_version", "in": "query", "required": true,
+        "description": "The version of the backup that the client writes.",
+        "schema": {"type": "integer", "enum": [nilhaven_api::BACKUP_VERSION]},
     })
 }

@@ -19,7 +19,10 @@ pub(super) fn build_paths() -> Value {
     )
     .with_approval()
     .with_scope(Scope::Admin)
-    .with_field("parameters", json!([after]))
+    .with_field(
+        "parameters",
+        json!([after, super::data_management::describe_backup_version()]),
+    )
     .with_json(200, "One page.", "ReportChanges")
     .with_problems(&[ProblemCode::InvalidRequest, ProblemCode::NotReady]);
     json!({"/v1/report-changes": {"get": operation.build()}})

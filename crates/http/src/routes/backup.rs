@@ -1,6 +1,5 @@
 //! `POST /v1/audit-restores`, `POST /v1/restore-completions` and `POST /v1/backup-checks`, and the checks that the backup routes share.
 
-use hyper::Uri;
 use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BODY_BYTES, MAX_PAGE_AUDIT_ENTRIES};
 use nilhaven_api::{
     ApprovalAction, AuditAction, AuditRestore, AuditRestoreReceipt, BACKUP_VERSION,
@@ -8,7 +7,6 @@ use nilhaven_api::{
 };
 
 use super::authorization::{GuardedBody, Requester};
-use super::parse_parameters;
 use crate::MemberBackend;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
@@ -35,8 +33,7 @@ impl Requester {
 }
 
 /// Refuses a `backup` command of another release, whose file would lack part of the member's data.
-pub(super) fn check_backup_version(uri: &Uri) -> Result<(), FieldError> {
-    let [version] = parse_parameters(uri, ["backup_version"])?;
+pub(super) fn check_backup_version(version: Option<String>) -> Result<(), FieldError> {
     if version != Some(BACKUP_VERSION.to_string()) {
         let cause =
             format!("expected {BACKUP_VERSION}; run `nilhaven backup` of the node's release");

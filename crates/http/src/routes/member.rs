@@ -324,7 +324,8 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::GET, "/v1/token-backup", _) => {
                 let caller = authorize(Access::Read(Scope::Admin)).await?;
-                backup::check_backup_version(request.uri())?;
+                let [version] = super::parse_parameters(request.uri(), ["backup_version"])?;
+                backup::check_backup_version(version)?;
                 tokens::back_up_tokens(&*self.backend, caller).await
             }
             (&Method::POST, "/v1/token-backup", _) => {

@@ -40,7 +40,7 @@ fn save_and_wait(cluster: &TestCluster, directory: &str, report_id: &str) {
     cluster.save_report(NODES[1], report_id, &[report_id]);
     wait_until("a file with the report", || {
         let position = read_last_position(directory).ok_or("no file")?;
-        let path = format!("/v1/report-changes?after={position}");
+        let path = format!("/v1/report-changes?backup_version=4&after={position}");
         let changes = cluster.send_until_available(NODES[1], "GET", &path, "");
         let is_current =
             changes.json["contiguous"] == true && changes.json["page"]["reports"] == json!([]);
@@ -199,4 +199,14 @@ fn restore_repeats_a_lost_purge_only_on_reports_that_were_not_renewed() {
     run(&["backup", &purged]);
     lose_disks();
     restore_and_check();
+}
+
+#[test]
+fn follower_of_an_earlier_release_gets_an_error_that_it_does_not_retry() {
+    let cluster = TestCluster::start_with(|spec| {
+        (spec.members, spec.nodes_per_member, spec.min_responders) = (2, 1, 2);
+    });
+    let response = cluster.send_until_available("m01-0", "GET", "/v1/report-changes?after=", "");
+    assert_eq!(response.json["field"], "backup_version", "{response:?}");
+    assert!((400..500).contains(&response.status), "{response:?}");
 }

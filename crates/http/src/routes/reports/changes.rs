@@ -7,6 +7,7 @@ use super::{ReportRoutes, build_page};
 use crate::MemberBackend;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::routes::authorization::Requester;
+use crate::routes::backup::check_backup_version;
 use crate::routes::parse_parameters;
 
 impl<B: MemberBackend> ReportRoutes<B> {
@@ -17,7 +18,8 @@ impl<B: MemberBackend> ReportRoutes<B> {
         uri: &Uri,
     ) -> Result<Response, Rejection> {
         (caller.check_approval(&*self.backend, ApprovalAction::Export, None)).await?;
-        let [after] = parse_parameters(uri, ["after"])?;
+        let [after, version] = parse_parameters(uri, ["after", "backup_version"])?;
+        check_backup_version(version)?;
         let (summary, saved) = self.backend.list_changes(after.unwrap_or_default()).await?;
         if !saved.is_empty() {
             let entry = caller.audit(AuditAction::Export);

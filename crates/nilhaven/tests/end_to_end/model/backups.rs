@@ -135,7 +135,7 @@ impl Run {
                 panic!("`backup --follow` has ended with {status}: {log}");
             }
             let position = self.read_followed_position().ok_or("no file")?;
-            let path = format!("/v1/report-changes?after={position}");
+            let path = format!("/v1/report-changes?backup_version=4&after={position}");
             let changes = self.member.read_json(NODES[0], &path);
             let is_current =
                 changes["contiguous"] == true && changes["page"]["reports"] == json!([]);
