@@ -67,6 +67,9 @@ impl Store {
         // The state alone is no proof: the leader that expired a report may have had a wrong clock.
         let now_ms = self.inner.node.get_unix_time_ms();
         let before_ms = before_ms.min(now_ms.ok_or(StoreError::UnknownTime)?.saturating_add(1));
+        if self.is_restore_unfinished() {
+            return Err(StoreError::UnfinishedRestore);
+        }
         self.migrate_disputes().await?;
         self.wait_for_expiry(before_ms.saturating_sub(1)).await?;
         let (mut entries, purges) = self

@@ -31,6 +31,11 @@ pub enum StoreError {
         "the remaining reports have expired only by wall clocks, in a period that none of the member's nodes has observed; if the clocks are right, run `nilhaven confirm-time` and purge again"
     )]
     UnprovenExpiry,
+    /// The rest of the restore may renew an expired report.
+    #[error(
+        "reports cannot be purged until the restore has finished; if it has failed, repeat it or run `nilhaven accept-loss`"
+    )]
+    UnfinishedRestore,
     /// A rescoring was requested from a node whose scoring service is not the member's scorer.
     #[error(
         "the member does not use this node's scoring service yet: a majority of its nodes must be configured with one, and all of them must be running"

@@ -194,7 +194,7 @@ pub(crate) enum Operation {
     SetApproval(Approval),
     ApplyReportAge(MaxReportAge),
     MergeStatistics(StatisticsRow),
-    /// Retracts a report that still has this revision and expiry, is expired, and is not suspended.
+    /// Retracts a report that still has this revision and expiry, is expired, and is not suspended, except during a restore.
     Purge {
         report_id: String,
         revision: u64,

@@ -100,3 +100,14 @@ async fn restored_purge_spares_only_a_report_that_it_has_not_seen() {
     source.apply_operation(Operation::Retract { report_id });
     assert_eq!(source.list_records()[0].purge, None);
 }
+
+#[tokio::test]
+async fn purge_skips_every_report_until_a_restore_has_finished() {
+    let mut machine = Machine::new().await;
+    machine.apply_operation(Operation::RestorePart(
+        create_revision(1, Some(PAST_MS)).into(),
+    ));
+    assert_eq!(machine.apply_operation(create_purge(1, PAST_MS)), SKIPPED);
+    machine.apply_operation(Operation::FinishRestore);
+    assert_ne!(machine.apply_operation(create_purge(1, PAST_MS)), SKIPPED);
+}
