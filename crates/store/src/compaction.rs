@@ -131,6 +131,7 @@ async fn compact_files(node: &Node, replica: &Replica) -> io::Result<u64> {
         tokio::time::sleep(READY_POLL_INTERVAL).await;
     }
     let finish = move || {
+        directory.failed_removals.retry_removals()?;
         directory.delete_redundant_quarantines()?;
         state.record_compaction(log_index)
     };

@@ -50,6 +50,7 @@ pub(crate) struct DataDirectory {
     pub keys: Arc<StorageKeys>,
     /// Held while `partial-state/` changes. A thread of an earlier run may still write it.
     pub(super) partial_state_lock: parking_lot::Mutex<()>,
+    pub failed_removals: Arc<super::deferred_removal::FailedRemovals>,
     _lock: File,
 }
 
@@ -77,6 +78,7 @@ impl DataDirectory {
             path,
             keys,
             partial_state_lock: Default::default(),
+            failed_removals: Arc::default(),
             _lock: lock,
         };
         match fs::read(directory.path.join("FORMAT")) {
@@ -162,7 +164,9 @@ impl DataDirectory {
             .list_states()?
             .last()
             .map_or(0, |(number, _)| number + 1);
-        Ok(self.path.join(format!("{STATE_PREFIX}{number}")))
+        let path = self.path.join(format!("{STATE_PREFIX}{number}"));
+        self.failed_removals.forget_path(&path);
+        Ok(path)
     }
 
     /// Returns the version of a directory that has not been converted yet.

@@ -257,7 +257,9 @@ impl RaftStateMachine<Types> for StateMachine {
                 state: Arc::new(state),
                 progress,
             });
-            previous.state.mark_superseded();
+            previous
+                .state
+                .mark_superseded(&shared.directory.failed_removals);
             Ok(())
         };
         self.run_exclusive(install).await

@@ -6,6 +6,7 @@ mod approvals;
 pub(crate) mod audit;
 pub(crate) mod audit_restore;
 mod batch_sequence;
+mod deferred_removal;
 pub(crate) mod directory;
 pub(crate) mod dispute_backup;
 mod dispute_comparison;

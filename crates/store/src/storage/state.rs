@@ -8,8 +8,8 @@ use std::borrow::Cow;
 use std::io;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use fjall::Slice;
@@ -22,6 +22,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
 use super::batch_sequence::SEQUENCE_PREFIX;
+use super::deferred_removal::{DeferredRemoval, FailedRemovals};
 use super::engine::{RECORDS_KEYSPACE, convert_error, sync_database};
 use super::erasure::Erasure;
 use super::ineffective_operations::IneffectiveOperations;
@@ -91,18 +92,6 @@ impl CheckpointState {
     fn record_changes(&mut self, changes: &IndexChanges, applied: Option<LogId>) {
         self.change_count += changes.len() as u64 + CHANGE_ROW_COST;
         self.changes_end = applied.next_index();
-    }
-}
-
-/// Deletes a directory when dropped, once a path has been set.
-#[derive(Default)]
-struct DeferredRemoval(OnceLock<PathBuf>);
-
-impl Drop for DeferredRemoval {
-    fn drop(&mut self) {
-        if let Some(Err(error)) = self.0.get().map(std::fs::remove_dir_all) {
-            tracing::warn!(%error, "cannot delete a superseded state directory; the next start will");
-        }
     }
 }
 
@@ -421,8 +410,8 @@ impl State {
     }
 
     /// Deletes the state's directory once its last reader is done.
-    pub(super) fn mark_superseded(&self) {
-        self.removal.0.get_or_init(|| self.path.clone());
+    pub(super) fn mark_superseded(&self, failures: &Arc<FailedRemovals>) {
+        self.removal.set_path(&self.path, failures);
     }
 
     pub(crate) fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
