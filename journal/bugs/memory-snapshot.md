@@ -39,3 +39,14 @@ ran for under 100 ms after the snapshot. A cookie in every write would close onl
 
 **Tests.** `any_cookie_from_after_a_snapshot_proves_its_resumption` copies the real state, and `resumed_memory_snapshot_exits_without_its_markers_and_then_recovers` injects its loss into running nodes.
 No real snapshot was resumed. The former expected failure asked a node to notice the snapshot from its own files, which is impossible, and is removed.
+`known_issue_resumed_group_answers_until_it_has_read_the_witness_again` shows the limit.
+
+## A restart overwrote the proof
+
+A review of the limits, by a model, found that a peer kept one cookie for each node. If the node restarted between the snapshot and its resumption, as it does when the machine is first tried the ordinary way,
+the peer returned the later process's cookie, which proves nothing to the resumed one.
+
+A cookie now names its process, and a peer keeps and returns the last one of each of a node's last four processes. The handshake has 96 more bytes in each direction, so the framing has version 3.
+Having the dialer name its process first would need no bound, but another round trip. The test is `peer_keeps_the_proof_across_restarts_of_the_node`.
+
+The hypervisor's generation ID is still not read. No machine with one was available to test it on, and it misses a process checkpoint.

@@ -12,4 +12,7 @@ log entry, before the new history starts. The review of that code found two more
 
 **No fix exists** for the writes before the transfer. The receiver's disk was lost or empty, so losing both others is a third loss, and no machine has the data. The witness makes that store *behind*.
 
+An intact node that only lags loses nothing. It keeps its state until the snapshot is complete, and each write since then is in its log or in a copy, or was not acknowledged. The store is behind,
+because its log lacks the witness, and `accept-loss` replays the copies. `intact_node_that_needs_a_snapshot_has_every_write_after_the_loss_of_both_other_disks` shows that. It needed no fix.
+
 **Test.** `writes_during_a_transfer_survive_the_loss_of_both_other_disks`. The truncation and the deletion have no test.

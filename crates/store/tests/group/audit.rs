@@ -189,3 +189,24 @@ async fn read_without_a_lease_of_the_fence_is_unverified() {
         result = store.check_history_for_read() => result.unwrap(),
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a current store lacks the entry")]
+async fn known_issue_old_disks_lack_the_entry_of_a_read_and_are_not_behind() {
+    let mut member = Member::start(1).await;
+    member.group.kill_all();
+    member.group.save_disk(0);
+    member.group.start_all().await;
+    publish_witnesses_at_gate(&member.group);
+    record_event(member.group.get_store(0), AuditAction::Read)
+        .await
+        .unwrap();
+    member.replace_disks(true);
+    let store = member.group.get_store(0);
+    let is_behind = || store.check_history() == Err(HistoryError::Behind);
+    wait_until("the history is checked", || is_behind() || store.is_ready()).await;
+    assert!(
+        is_behind() || !list_entries(store).await.is_empty(),
+        "a current store lacks the entry"
+    );
+}

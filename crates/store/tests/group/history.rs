@@ -131,6 +131,18 @@ async fn running_group_falls_behind_once_the_witness_is_ahead_of_its_log() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the resumed group answers")]
+async fn known_issue_resumed_group_answers_until_it_has_read_the_witness_again() {
+    // The group stands for one that is resumed from a memory snapshot, after which report 10 was acknowledged.
+    let Member { group } = Member::start(3).await;
+    group.wait_for_level(9, 1).await;
+    // The next read of the witness has not returned yet.
+    group.witness.send_replace(None);
+    let level = wait_for_lookup(group.get_store(0), 10).await;
+    assert!(level > 0, "the resumed group answers");
+}
+
+#[tokio::test]
 async fn one_real_disk_replaces_empty_or_old_ones_of_a_later_generation() {
     for (size, has_old_copies) in [(3, false), (5, true)] {
         let mut member = Member::start(size).await;

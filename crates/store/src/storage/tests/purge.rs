@@ -111,3 +111,19 @@ async fn purge_skips_every_report_until_a_restore_has_finished() {
     machine.apply_operation(Operation::FinishRestore);
     assert_ne!(machine.apply_operation(create_purge(1, PAST_MS)), SKIPPED);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the restored purge has erased the renewal")]
+async fn known_issue_restored_purge_of_release_0_6_0_erases_a_renewed_report() {
+    let (mut source, mut member) = (Machine::new().await, Machine::new().await);
+    source.apply_operation(Operation::Save(create_revision(1, Some(PAST_MS))));
+    // That release purged with this operation.
+    let report_id = "a".to_owned();
+    source.apply_operation(Operation::Retract { report_id });
+    member.apply_operation(Operation::Save(create_revision(2, None)));
+    member.restore_backup(&source.back_up_reports());
+    assert!(
+        member.count_flags() == [1, 1],
+        "the restored purge has erased the renewal"
+    );
+}
