@@ -24,5 +24,9 @@ It does not hold for the special case, which was [fixed later](../design/time-in
 A later review proposed to start every founding in doubt, from a signed time in the first manifest, until `confirm-time`. That was not built. Days pass between the signatures and the start, so each member of
 every founding would need the command, and it would only repeat what the same clocks say.
 
+Only a purge makes the error permanent, and it erases nothing that expires after its `expired_before`. A past time there is the caller's own word, from the same clock as a confirmation would be.
+A future time left the decision to the nodes' clocks alone. Such a purge now gets 503 until an operator has confirmed the time once. Refusing every purge until then would stop each existing purge job, and protect no more.
+The test is `clocks_of_the_nodes_alone_purge_nothing_until_the_time_is_confirmed`.
+
 **Tests.** `founding_with_clocks_ahead` and `founding_with_clocks_behind` in `tests/known_issues`, which are expected to fail. The first is the original reproduction, which one for the special case had replaced.
 `first_start_with_clocks_ahead` shows that case fixed.

@@ -28,7 +28,7 @@ pub enum StoreError {
     UnknownTime,
     /// Only wall clocks say that the next report of a purge has expired.
     #[error(
-        "the remaining reports have expired only by wall clocks, in a period that none of the member's nodes has observed; if the clocks are right, run `nilhaven confirm-time` and purge again"
+        "the remaining reports have expired only by wall clocks, in a period that none of the member's nodes has observed, or `expired_before` is in the future and nobody has confirmed the time yet; if the clocks are right, run `nilhaven confirm-time` and purge again"
     )]
     UnprovenExpiry,
     /// The rest of the restore may renew an expired report.

@@ -160,6 +160,7 @@ fn decisions_change_verdicts_and_count_as_reviews() {
     }
 
     // A purge spares suspended reports, and the suspension is in the member's cover.
+    cluster.send_until_available("m02-0", "POST", "/v1/time-confirmations", "{}");
     let purge = json!({"expired_before": "2999-01-01T00:00:00Z"}).to_string();
     let response = cluster.send_until_available("m02-0", "POST", "/v1/report-purges", &purge);
     assert_eq!(response.json["purged"], 0);

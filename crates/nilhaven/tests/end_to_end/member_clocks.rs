@@ -156,6 +156,10 @@ fn clock_that_is_behind_neither_revives_reports_nor_stops_expiry_and_decay() {
 
 /// Saves the reports `expires-tomorrow` and `expired`, and returns the body of a purge of both.
 fn save_expiring_reports(cluster: &TestCluster) -> String {
+    // That purge names a future time. No clock is wrong yet.
+    for node in &cluster.file.members[2].nodes {
+        cluster.send_until_available(&node.name, "POST", "/v1/time-confirmations", "{}");
+    }
     save_dated_report(cluster, "expires-tomorrow", "expires_at", DAY);
     save_dated_report(cluster, "expired", "expires_at", -DAY);
     wait_for_report_state(cluster, "expired", "expired");
@@ -261,6 +265,31 @@ fn confirm_time(cluster: &TestCluster) {
             .unwrap();
         output.status.success().then_some(()).ok_or(output)
     });
+}
+
+#[test]
+fn clocks_of_the_nodes_alone_purge_nothing_until_the_time_is_confirmed() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let create_purge = |time: Timestamp| json!({"expired_before": time}).to_string();
+    let future_purge = create_purge(Timestamp::now() + YEAR);
+    let count_purged = |report_id, purge: &str| {
+        save_dated_report(&cluster, report_id, "expires_at", -DAY);
+        let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", purge);
+        response.json["purged"].as_u64()
+    };
+    assert_eq!(
+        count_purged("first", &create_purge(Timestamp::now())),
+        Some(1)
+    );
+    save_dated_report(&cluster, "second", "expires_at", -DAY);
+    wait_for_report_state(&cluster, "second", "expired");
+    let response = cluster.send(NODE, "POST", "/v1/report-purges", &future_purge);
+    assert!(
+        response.status == 503 && response.text.contains("confirm-time"),
+        "{response:?}"
+    );
+    confirm_time(&cluster);
+    assert_eq!(count_purged("third", &future_purge), Some(2));
 }
 
 #[test]

@@ -508,6 +508,12 @@ impl AgreedClock {
         }))
     }
 
+    /// Returns whether an operator has ever confirmed the time. Until then, all clocks may have been wrong from the founding.
+    pub fn is_time_confirmed(&self) -> bool {
+        let observed = self.state.lock().get_observed_time();
+        observed.is_some_and(|time| time.confirmation_count > 0)
+    }
+
     /// Takes the operator's word that the wall clocks are right, and returns their time.
     pub async fn confirm_time(&self) -> Result<u64, String> {
         self.update_observation().await;

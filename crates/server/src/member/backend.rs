@@ -21,7 +21,7 @@ use nilhaven_http::{
     QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
 use nilhaven_manifest::NodeId;
-use nilhaven_protocol::member::{AggregatorAddress, KeyState, MemberNode};
+use nilhaven_protocol::member::{AggregatorAddress, KeyState, MAX_CLOCK_DIFFERENCE_MS, MemberNode};
 use nilhaven_protocol::message::Allowance;
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::MILLISECOND;
@@ -581,7 +581,17 @@ impl MemberBackend for Node {
         after: Option<PurgeCursor>,
     ) -> Result<(u64, Option<PurgeCursor>), ReportError> {
         let proven_ms = self.agreed_clock.read_proven_unix_ms().await;
-        let proven_ms = proven_ms.map_err(convert_write_error)?;
+        let mut proven_ms = proven_ms.map_err(convert_write_error)?;
+        // With a time ahead of the nodes', the caller vouches for none, and only their clocks would decide.
+        let is_ahead = before_ms
+            > self
+                .store
+                .get_time_range()
+                .latest_ms
+                .saturating_add(MAX_CLOCK_DIFFERENCE_MS as i64);
+        if is_ahead && !self.agreed_clock.is_time_confirmed() {
+            proven_ms = i64::MIN;
+        }
         self.check_history_for_write(false).await?;
         self.store
             .purge_reports(before_ms, proven_ms, after)
