@@ -16,7 +16,7 @@ but its nodes stay ready and save reports. The end of the restore clears it, and
 
 A purge is refused meanwhile too. A backup of 0.6.0 has a suspension as its report's expiry, which only the last pass over its disputes corrects, so a purge could have erased that report.
 
-**Cost.** All of the member's flags are missing meanwhile, from verdicts that say so, and an interrupted restore needs the operator. Retractions and disputes precede the reports, and still count as they arrive.
+**Cost.** The member and its cohort are missing meanwhile, as in any outage without a cover, from verdicts that say so, and an interrupted restore needs the operator. Retractions and disputes precede the reports, and still count as they arrive.
 `import --rebuild` at a current store is unchanged, like any import.
 
 **Tests.** `verdicts_omit_a_current_member_from_its_first_restored_report_until_the_restore_ends`, `purge_skips_every_report_until_a_restore_has_finished` and `a_current_member_counts_only_after_the_last_report`.

@@ -24,21 +24,28 @@ In the check for lost logs, each closed second answer widened the cases in which
 
 Restores:
 
-- A followed restore may let an earlier history's `uphold` end a later `suspend`, or its `retract` erase a report that was amended since. A replaced base prefers an abandoned higher revision.
-- A backup of 0.6.0 keeps a suspension's expiry under `--without-disputes`, and for a moment at a store whose dispute is upheld. A purge could then erase the report.
-- A running follower of 0.6.0 retries for ever after the upgrade, and does not exit (seen once). A restore that outlasts its approval fails.
+- A backup of 0.6.0 keeps a suspension's expiry under `--without-disputes`, and a purge can then erase the report. Only the encrypted dispute has the former expiry.
+- A restore that outlasts its approval fails, and must be repeated.
 
 Store:
 
-- After one failed deletion, a superseded state directory outlived later compactions (seen once).
-- An intact node that lags, and loses both siblings' disks during its snapshot transfer.
 - A snapshot's receiver with a full disk retries without a backoff. `compaction_during_import_stalls_store` failed once in six runs after its fix, on an overloaded machine.
 - Concurrent `retract` decisions once wrote two audit entries. A read just after a start on lost disks once had none.
+
+These were followed up later:
+
+| lead | result |
+|---|---|
+| An earlier history's `uphold` ends a later `suspend`, or its `retract` erases a report that was amended since. | By reading, both happen. They are the documented rule, that final decisions of every history stay, and were left so. |
+| A replaced base prefers an abandoned higher revision. | Its lines are now compared by their [provenance](../design/report-provenance.md). |
+| A purge erases a report that a backup of 0.6.0 has just restored with a suspension's expiry. | [Fixed](../bugs/restore-counts-while-it-runs.md). |
+| A follower of 0.6.0 retries for ever. | [Fixed](../bugs/old-follower-retries-for-ever.md). |
+| A superseded state directory outlives compactions. | [Fixed](../bugs/superseded-state-outlives-compaction.md). |
+| An intact node that lags loses both siblings' disks during its transfer. | It [loses nothing](../bugs/write-copies-dropped-or-late.md). |
 
 Queries and time:
 
 - Provisional times never expire at an aggregator. By reading, they count only while it knows no observed time, and can then only put a first start in doubt. Their expiry would let a later jump of all clocks pass.
-- A purge could be refused until the time has been confirmed once. That would be a new safeguard against a [founding with wrong clocks](../bugs/clocks-ahead-at-first-start.md), and was not built.
 - Three other leads [were](../bugs/lead-never-falls.md) [fixed](../bugs/revoked-token-on-isolated-old-disks.md).
 - Holders may recognize a returning disputer by when its votes are requested.
 
