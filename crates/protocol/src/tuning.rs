@@ -8,10 +8,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The time between two batches of a busy coordinator. The intervals of steps and frames are fractions of it.
+    /// The time between two batches of a busy coordinator. The intervals of steps and ticks are fractions of it.
     pub batch_interval_ms: u32,
-    /// The queries per second of a committee from which its busy gateways group their queries by ticks. They also
-    /// do so at any rate while other processes use much of the nodes' cores.
+    /// Ignored, since busy gateways have ticks at any rate. A configuration of release 0.6.0 may set it.
     pub min_tick_rate: u32,
     /// The queries per second from which a committee with 40 members sends one stream of batches. It falls with the
     /// cube of the members. Slots save an eighth of the CPU time, but add 5 to 15 ms and make more
@@ -31,7 +30,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_interval_ms: 8,
-            min_tick_rate: 40_000,
+            min_tick_rate: 0,
             min_rotation_rate: 150_000,
             max_standing_delay_ms: 25,
             max_forwarding_rate: 1_000,

@@ -29,7 +29,6 @@ pub(crate) fn draw_conditions(rng: &mut SimulationRng) -> Conditions {
 /// Nodes get different tunings, so that their steps and batches differ.
 pub(crate) fn draw_tuning(rng: &mut SimulationRng) -> Tuning {
     Tuning {
-        min_tick_rate: 0,
         min_rotation_rate: 0,
         batch_interval_ms: pick_one(&[0, 8, 20], rng),
         token_cache_capacity: pick_one(&[0, 64, 64], rng),

@@ -33,12 +33,11 @@ impl Vote {
             let member = accept.proposal.entries[index].key.member;
             let slacks_ms = &accept.share_slacks[index];
             let slack = Micros::from(slacks_ms[usize::from(self.aggregator)]) * MILLISECOND;
-            let is_urgent = slacks_ms.iter().all(|&slack_ms| slack_ms == 0);
             for node in list_nodes(accept.gateways[index]) {
                 outbox.send_by(
                     NodeId::Member { member, node },
                     AggregatorMessage::Shares(shares.clone()),
-                    if is_urgent { 0 } else { self.voted_at + slack },
+                    self.voted_at + slack,
                 );
             }
         }

@@ -83,8 +83,8 @@ impl Ticks {
         self.mean_gap = (7 * self.mean_gap + gap.min(MAX_SLACK)) / 8;
         let group = self.groups.entry(committee).or_default();
         if group.tickets.is_empty() {
-            // A query that would stay alone gains nothing by waiting, and may miss its slot.
-            if self.mean_gap > MIN_MARGIN + context.pacing.get_contention_growth() {
+            // A query that would stay alone gains nothing by waiting for a slot, and may miss it.
+            if context.pacing.slot_length > 0 && self.mean_gap > MIN_MARGIN {
                 return false;
             }
             let margin = self.evaluation_margin.get();
@@ -120,7 +120,7 @@ impl Ticks {
     }
 }
 
-/// Returns the tick that follows `last_tick_at`, unless the load of `committee` needs none.
+/// Returns the tick that follows `last_tick_at`, unless `committee` has none.
 fn find_tick(
     committee: u8,
     last_tick_at: Micros,

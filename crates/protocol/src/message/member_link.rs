@@ -176,7 +176,7 @@ pub struct Status {
     pub quorum_scoring_time: u32,
     /// The mean of the [waits](crate::timing::WAITS_PER_ROUND_TRIP) of a round trip through the sender.
     pub queue_time: u32,
-    /// The time between two OPRF requests of a busy gateway without a slot, which grows with the committee's load.
+    /// The time between two OPRF requests of a busy gateway without a slot, which grows while the sender's cores are scarce.
     pub tick_interval: u16,
     /// The committee's slots on the sender's clock, if queries are to wait for them.
     pub schedule: Option<Schedule>,

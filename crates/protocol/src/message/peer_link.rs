@@ -251,7 +251,7 @@ pub struct Accept {
     pub proposal: Proposal,
     /// For each entry, the nodes of its member that wait for shares.
     pub gateways: Vec<NodeBits>,
-    /// For each entry, how long its shares may wait. If all are 0, they do not wait for the link's frame interval either.
+    /// For each entry, how long its shares may wait.
     pub share_slacks: Vec<ShareSlacks>,
     /// Seeds the sharing of zero that keeps this ballot's shares from combining with another's.
     /// It never reaches a gateway or a disk.

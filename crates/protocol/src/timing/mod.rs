@@ -2,7 +2,7 @@
 //!
 //! - This file derives every fixed duration from the deadline.
 //! - [`estimators`] has the four ways in which a node measures time.
-//! - [`Pacing`] sets the intervals of steps, frames and batches. Only scarce cores lengthen them.
+//! - [`Pacing`] sets the intervals of steps, ticks and batches. Only scarce cores lengthen them.
 //! - A [`Schedule`] gives the slots of one stream of batches to the coordinators. Gateways align their ticks with it.
 //! - [`congestion`] has the one controller that refuses queries.
 //! - [`hedge_budget`] limits speculative work.

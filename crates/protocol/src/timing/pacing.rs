@@ -1,7 +1,7 @@
-//! The intervals at which nodes step, and send frames and batches.
+//! The intervals at which nodes step, and send OPRF requests and batches.
 
 use super::schedule::MAX_SLOT_LENGTH;
-use super::{GATEWAY_TIMEOUT, HEARTBEAT_INTERVAL, MAX_SLACK, MIN_MARGIN, SMALL_CONSORTIUM_SIZE};
+use super::{GATEWAY_TIMEOUT, HEARTBEAT_INTERVAL, MAX_SLACK, MIN_MARGIN};
 use crate::message::MAX_MERGED_ELEMENTS;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::tuning::Tuning;
@@ -86,7 +86,7 @@ pub struct ThreadWaits {
 }
 
 /// A node's intervals. A packet or a wake-up costs far more than the queries in it, so each interval
-/// buys CPU time with latency. An idle node or link waits for none of them.
+/// buys CPU time with latency. An idle node waits for none of them.
 #[derive(Clone, Debug)]
 pub struct Pacing {
     /// The node's current path times.
@@ -94,7 +94,6 @@ pub struct Pacing {
     /// The length of the slots for which this member node's queries wait, or 0.
     pub slot_length: Micros,
     configured_interval: Micros,
-    min_tick_rate: u64,
     min_rotation_rate: f64,
     /// Smoothed.
     waits: ThreadWaits,
@@ -107,7 +106,6 @@ impl Pacing {
             path: PathTimes::default(),
             waits: ThreadWaits::default(),
             slot_length: 0,
-            min_tick_rate: tuning.min_tick_rate.into(),
             min_rotation_rate: tuning.min_rotation_rate.into(),
             configured_interval: Micros::from(tuning.batch_interval_ms) * MILLISECOND,
         }
@@ -189,34 +187,16 @@ impl Pacing {
         (self.get_base_interval() + self.get_growth()) / 16
     }
 
-    /// Returns how much longer than the learned margin a coordinator waits before it hedges a member. On contended
-    /// cores, a late answer has more likely waited for a core than stalled, and a hedge lengthens such waits. It is 0 in a
-    /// large consortium, where nearly every batch meets a real stall.
-    pub fn get_hedge_delay(&self, member_count: usize) -> Micros {
-        self.get_contention_growth() * Micros::from(member_count <= SMALL_CONSORTIUM_SIZE)
-    }
-
     /// Returns the elements from which an OPRF server's job takes no further request. Small jobs run side by side,
     /// which needs idle cores, and each leaves part of a vector empty.
     pub fn get_evaluation_job_size(&self) -> usize {
         MAX_MERGED_ELEMENTS * if self.has_contended_cores() { 2 } else { 1 }
     }
 
-    /// Returns the mean time between two frames of a busy link, unless they are urgent.
-    ///
-    /// On a contended machine, shorter waits for frames win back the time that longer steps take.
-    pub fn get_frame_interval(&self) -> Micros {
-        (2 * self.get_base_interval() - self.get_contention_growth()) / 4
-    }
-
-    /// Returns [`Status::tick_interval`](crate::message::Status::tick_interval) for a committee with `query_rate`
-    /// queries per second: 0 up to `min_tick_rate`, and the base interval from twice that. On shared cores all
-    /// nodes' CPU time adds up, so ticks also grow with the contention. The rate alone would shorten them as soon as
-    /// gateways refuse queries.
-    pub fn get_tick_interval(&self, query_rate: u64) -> u16 {
-        let min_rate = self.min_tick_rate.max(1);
-        let interval = (self.interpolate_growth(query_rate, [min_rate, 2 * min_rate]))
-            .max(3 * self.get_contention_growth() / 2);
+    /// Returns [`Status::tick_interval`](crate::message::Status::tick_interval). The queries of one tick share their
+    /// frames on every hop, so no link needs an interval of its own.
+    pub fn get_tick_interval(&self) -> u16 {
+        let interval = 3 * (self.get_base_interval() + self.get_growth()) / 4;
         interval.try_into().unwrap_or(u16::MAX)
     }
 
@@ -282,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn steps_grow_with_the_load_of_other_processes_before_a_thread_waits() {
+    fn steps_and_ticks_grow_with_the_load_of_other_processes_before_a_thread_waits() {
         let intervals = [50, 62, 80, 100].map(|contention_percent| {
             let mut pacing = Pacing::new(&Tuning::default());
             pacing.observe_waits(ThreadWaits {
@@ -292,13 +272,13 @@ mod tests {
             [
                 pacing.get_member_interval(),
                 pacing.get_aggregator_interval(),
-                pacing.get_frame_interval(),
+                pacing.get_tick_interval().into(),
             ]
         });
-        let longest = [4_000, 1_000, 2_000];
+        let longest = [4_000, 1_000, 12_000];
         assert_eq!(
             intervals,
-            [[1_000, 500, 4_000], [2_200, 700, 3_200], longest, longest]
+            [[1_000, 500, 6_000], [2_200, 700, 8_400], longest, longest]
         );
     }
 
@@ -316,13 +296,6 @@ mod tests {
         assert_eq!(intervals, [1_000, 1_500, 2_000]);
     }
 
-    #[test]
-    fn ticks_start_above_the_ordinary_peak_and_grow_to_the_base_interval() {
-        let pacing = Pacing::new(&Tuning::default());
-        let intervals = [17_000, 40_000, 60_000, 90_000].map(|rate| pacing.get_tick_interval(rate));
-        assert_eq!(intervals, [0, 0, 4_000, 8_000]);
-    }
-
     fn create_contended_pacing(contention_percent: u64, input: Micros) -> Pacing {
         let mut pacing = Pacing::new(&Tuning::default());
         let waits = ThreadWaits {
@@ -335,26 +308,11 @@ mod tests {
     }
 
     #[test]
-    fn ticks_on_contended_cores_do_not_shrink_with_the_admitted_rate() {
-        for (contention_percent, expected) in
-            [(50, [0, 4_000]), (65, [6_000; 2]), (80, [12_000; 2])]
-        {
-            let pacing = create_contended_pacing(contention_percent, 0);
-            let intervals = [17_000, 60_000].map(|rate| pacing.get_tick_interval(rate));
-            assert_eq!(intervals, expected, "{contention_percent}%");
-        }
-    }
-
-    #[test]
-    fn aggregators_delay_hedges_and_merge_jobs_only_on_contended_cores() {
-        let settings = [50, 80].map(|contention_percent| {
-            let pacing = create_contended_pacing(contention_percent, 0);
-            (
-                [40, 400].map(|member_count| pacing.get_hedge_delay(member_count)),
-                pacing.get_evaluation_job_size(),
-            )
+    fn aggregators_merge_jobs_only_on_contended_cores() {
+        let sizes = [50, 80].map(|contention_percent| {
+            create_contended_pacing(contention_percent, 0).get_evaluation_job_size()
         });
-        assert_eq!(settings, [([0, 0], 64), ([8_000, 0], 128)]);
+        assert_eq!(sizes, [64, 128]);
     }
 
     #[test]

@@ -238,11 +238,10 @@ impl Default for Load {
 }
 
 impl Load {
-    /// Returns the tuning with its thresholds for a committee in simulated queries per second.
+    /// Returns the tuning with its threshold for a committee in simulated queries per second.
     pub(crate) fn get_scaled_tuning(&self) -> Tuning {
         let scale_rate = |rate| (f64::from(rate) / self.hardware.scale) as u32;
         Tuning {
-            min_tick_rate: scale_rate(self.tuning.min_tick_rate),
             min_rotation_rate: scale_rate(self.tuning.min_rotation_rate),
             ..self.tuning.clone()
         }

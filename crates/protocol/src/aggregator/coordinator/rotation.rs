@@ -35,7 +35,7 @@ pub(super) struct Rotation {
     /// The whole committee's queries since `planned_at`.
     pub query_count: u64,
     /// Their number per second in the last planning interval.
-    pub query_rate: u64,
+    query_rate: u64,
     planned_at: Micros,
 }
 
