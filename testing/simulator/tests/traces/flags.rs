@@ -1,6 +1,7 @@
 //! No member can cancel the others' flags, and the flags isolate no member.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -141,7 +142,7 @@ fn a_live_member_uses_the_flag_keys_that_its_holders_have() {
     let [first, second] = &cluster.fixture.manifests[..] else {
         panic!("the scenario has two manifest versions")
     };
-    let (mut batch, mut flag_count) = (None, 0);
+    let (mut batch, mut uses_held_flag) = (None, BTreeMap::new());
     for (sender, message) in messages.take() {
         match (sender, message) {
             (_, Message::Aggregator(AggregatorMessage::Batch(request)))
@@ -167,12 +168,15 @@ fn a_live_member_uses_the_flag_keys_that_its_holders_have() {
                 let index = usize::from(member.0);
                 let holders_hash = first.hash_holders(index, &first.assign_holders()[index]);
                 let held_flag = FlagKeys::derive(key, &holders_hash).derive_flags(&digest, 1)[0];
-                flag_count += u32::from((scores.values[0] - masks[0]).flag == held_flag);
+                // Several nodes of a member may answer.
+                let is_held = (scores.values[0] - masks[0]).flag == held_flag;
+                assert_eq!(*uses_held_flag.entry(member).or_insert(is_held), is_held);
             }
             _ => {}
         }
     }
     assert_eq!(batch.unwrap().manifest_version, 2);
+    let flag_count: u32 = uses_held_flag.into_values().map(u32::from).sum();
     assert_eq!(flag_count, expected_count);
 }
 
