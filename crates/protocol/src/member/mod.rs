@@ -3,6 +3,7 @@
 mod committee_clock;
 mod conflicts;
 mod gateway;
+mod input_wait;
 mod links;
 mod log_check;
 mod node;
@@ -14,7 +15,6 @@ mod routes;
 mod siblings;
 mod submission;
 mod ticks;
-mod timer_wait;
 mod tokenizer;
 mod trace;
 

@@ -6,7 +6,7 @@ use crate::timing::estimators::WindowedMinimum;
 use crate::timing::{MAX_ROUND_TRIP_EXCESS, MIN_MARGIN};
 
 /// How long a node that was slow ranks behind the others. Slowness tends to recur.
-pub(super) const HOLD_DOWN_TIME: Micros = 10 * SECOND;
+const HOLD_DOWN_TIME: Micros = 10 * SECOND;
 /// A query waits three times for the node that serves it, and the longest waits are about four times the mean.
 const WAIT_WEIGHT: Micros = 12;
 /// The least and the most time by which a node may be slower than the fastest.
@@ -17,8 +17,8 @@ const TOLERANCES: [Micros; 2] = [MIN_MARGIN / 2, 2 * MIN_MARGIN];
 pub(super) struct NodeSpeed {
     /// See [`SiblingStatus::quorum_round_trip`].
     pub quorum_round_trip: Option<Micros>,
-    /// See [`SiblingStatus::timer_wait`].
-    pub timer_wait: Micros,
+    /// See [`SiblingStatus::input_wait`].
+    pub input_wait: Micros,
     /// See [`SiblingStatus::is_saturated`].
     pub is_saturated: bool,
     /// When the status was last set.
@@ -31,13 +31,13 @@ pub(super) struct NodeSpeed {
 impl NodeSpeed {
     /// Returns the part of a query's time that depends on the node. Hops 1, 2, 3 and 7 use its links.
     fn get_query_time(&self) -> Option<Micros> {
-        Some(2 * self.quorum_round_trip? + self.link_round_trip + WAIT_WEIGHT * self.timer_wait)
+        Some(2 * self.quorum_round_trip? + self.link_round_trip + WAIT_WEIGHT * self.input_wait)
     }
 
     /// Returns whether a query through this node takes over `tolerance` more than through `other`.
     fn is_slower(&self, other: &Self, tolerance: Micros) -> bool {
         // Where every node waits, the estimates differ by chance.
-        let tolerance = tolerance + WAIT_WEIGHT * other.timer_wait;
+        let tolerance = tolerance + WAIT_WEIGHT * other.input_wait;
         // An older status would not show a delay that has just begun at every node. A saturated node
         // waits less only while it has less work.
         let is_comparable = other.updated_at >= self.updated_at && !other.is_saturated;
@@ -61,7 +61,7 @@ impl NodeSpeed {
     pub fn observe_status(&mut self, status: &SiblingStatus, clock: &SiblingClock, now: Micros) {
         self.updated_at = now;
         self.quorum_round_trip = status.quorum_round_trip.map(Micros::from);
-        (self.timer_wait, self.is_saturated) = (status.timer_wait.into(), status.is_saturated);
+        (self.input_wait, self.is_saturated) = (status.input_wait.into(), status.is_saturated);
         let differences = clock.get_difference().zip(status.clock_difference);
         let round_trip =
             differences.map_or(0, |(inbound, outbound)| inbound.wrapping_add(outbound));

@@ -46,8 +46,8 @@ pub struct SiblingStatus {
     pub clock_difference: Option<i64>,
     /// The sender's recent round trip to its t-th nearest aggregator, in microseconds.
     pub quorum_round_trip: Option<u32>,
-    /// The mean time by which the sender's timers have recently been late, in microseconds.
-    pub timer_wait: u32,
+    /// The mean time for which the sender's inputs have recently waited for its cores or its network, in microseconds.
+    pub input_wait: u32,
     /// Whether the sender's machine has no CPU time left for another node's work.
     pub is_saturated: bool,
 }

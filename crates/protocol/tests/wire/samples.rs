@@ -307,7 +307,7 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
             sent_at: 1_000,
             clock_difference: Some(-300),
             quorum_round_trip: Some(25_000),
-            timer_wait: 900,
+            input_wait: 900,
             is_saturated: true,
         }),
         SiblingMessage::Logs(vec![SiblingLog {

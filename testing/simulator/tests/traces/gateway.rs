@@ -118,8 +118,21 @@ fn an_uplink_node_that_keeps_pausing_passes_its_role_and_its_queries_to_a_siblin
     assert_eq!(senders[0], FORWARDER);
     assert_eq!(senders[senders.len() - 20..], [UPLINK; 20]);
     // An idle node takes few samples.
-    cluster.run_for(40 * SECOND);
+    cluster.run_for(60 * SECOND);
     assert!(run_query_at_forwarder(&mut cluster, 1).0);
+}
+
+/// Its timers are on time, and its fastest pings have no delay.
+#[test]
+fn an_uplink_node_whose_network_keeps_stalling_passes_its_role_to_a_sibling() {
+    let mut cluster = start_system(1);
+    for _ in 0..100 {
+        cluster.hold_frames(|frame| frame.sender == UPLINK);
+        cluster.run_for(45 * MILLISECOND);
+        cluster.hold_frames(|_| false);
+        cluster.run_for(14 * MILLISECOND);
+    }
+    assert!(!run_query_at_forwarder(&mut cluster, 1).0);
 }
 
 #[test]

@@ -30,16 +30,16 @@ fn create_siblings(contention_percent: u64) -> Siblings {
     siblings
 }
 
-/// Gives the three nodes equal links, equally busy cores and `timer_waits`. Returns the sibling that then gets node 1's queries.
-fn exchange_statuses(siblings: &mut Siblings, timer_waits: [u32; 3], now: Micros) -> Option<u8> {
-    siblings.set_local_speed(Some(ROUND_TRIP), timer_waits[1].into(), now);
+/// Gives the three nodes equal links, equally busy cores and `input_waits`. Returns the sibling that then gets node 1's queries.
+fn exchange_statuses(siblings: &mut Siblings, input_waits: [u32; 3], now: Micros) -> Option<u8> {
+    siblings.set_local_speed(Some(ROUND_TRIP), input_waits[1].into(), now);
     for node in [0, 2] {
         let status = SiblingStatus {
             sent_at: now,
             clock_difference: Some(0),
             quorum_round_trip: Some(ROUND_TRIP as u32),
             is_saturated: siblings.local_speed.is_saturated,
-            timer_wait: timer_waits[usize::from(node)],
+            input_wait: input_waits[usize::from(node)],
         };
         siblings.handle_status(get_node(node), &status, now);
         siblings.handle_ping(get_node(node), true, now);
@@ -49,23 +49,21 @@ fn exchange_statuses(siblings: &mut Siblings, timer_waits: [u32; 3], now: Micros
 }
 
 #[test]
-fn a_silent_uplink_node_is_used_again_sooner_on_contended_cores() {
-    for (contention_percent, hold_down_ms) in [(0, 10_000), (70, 500)] {
-        let mut siblings = create_siblings(contention_percent);
-        siblings.start_forwarded_query(UPLINK, SECOND, 0);
-        assert_eq!(siblings.take_failed_sibling(SILENCE_TIMEOUT), Some(UPLINK));
-        let usable_at = SILENCE_TIMEOUT + hold_down_ms * MILLISECOND;
-        siblings.handle_ping(UPLINK, true, usable_at - 1);
-        assert_eq!(siblings.select_uplink(usable_at - 1), None);
-        assert_eq!(siblings.select_uplink(usable_at), Some(UPLINK));
-    }
+fn an_uplink_node_that_was_silent_once_is_soon_used_again() {
+    let mut siblings = create_siblings(0);
+    siblings.start_forwarded_query(UPLINK, SECOND, 0);
+    assert_eq!(siblings.take_failed_sibling(SILENCE_TIMEOUT), Some(UPLINK));
+    let usable_at = SILENCE_TIMEOUT + SECOND;
+    siblings.handle_ping(UPLINK, true, usable_at - 1);
+    assert_eq!(siblings.select_uplink(usable_at - 1), None);
+    assert_eq!(siblings.select_uplink(usable_at), Some(UPLINK));
 }
 
 #[test]
 fn an_uplink_node_may_be_silent_for_longer_if_either_node_often_pauses() {
-    for (timer_waits, silence_ms) in [([0; 3], 30), ([1_000, 0, 0], 54), ([0, 4_000, 0], 60)] {
+    for (input_waits, silence_ms) in [([0; 3], 30), ([1_000, 0, 0], 54), ([0, 4_000, 0], 60)] {
         let mut siblings = create_siblings(0);
-        exchange_statuses(&mut siblings, timer_waits, 0);
+        exchange_statuses(&mut siblings, input_waits, 0);
         siblings.start_forwarded_query(UPLINK, SECOND, 0);
         let failed_at = silence_ms * MILLISECOND;
         assert_eq!(siblings.take_failed_sibling(failed_at - 1), None);
@@ -75,7 +73,7 @@ fn an_uplink_node_may_be_silent_for_longer_if_either_node_often_pauses() {
 
 #[test]
 fn the_uplink_node_is_the_lowest_one_that_waits_about_as_little_as_any() {
-    for (timer_waits, expected) in [
+    for (input_waits, expected) in [
         ([1_000, 0, 0], Some(0)),
         ([2_000, 500, 1_000], Some(0)),
         ([9_000, 5_000, 5_000], Some(0)),
@@ -83,8 +81,8 @@ fn the_uplink_node_is_the_lowest_one_that_waits_about_as_little_as_any() {
         ([3_500, 1_000, 1_000], None),
         ([3_500, 3_500, 0], Some(2)),
     ] {
-        let uplink = exchange_statuses(&mut create_siblings(0), timer_waits, 1);
-        assert_eq!(uplink, expected, "timer_waits = {timer_waits:?}");
+        let uplink = exchange_statuses(&mut create_siblings(0), input_waits, 1);
+        assert_eq!(uplink, expected, "input_waits = {input_waits:?}");
     }
 }
 
@@ -92,15 +90,15 @@ fn the_uplink_node_is_the_lowest_one_that_waits_about_as_little_as_any() {
 fn a_node_that_is_slow_at_times_gets_its_role_back_only_after_the_hold_down_time() {
     let mut siblings = create_siblings(0);
     for index in 0..40 {
-        let timer_wait = if index < 12 && index % 4 == 0 {
+        let input_wait = if index < 12 && index % 4 == 0 {
             3_500
         } else {
             0
         };
         let now = index * PING_INTERVAL;
-        let uplink = exchange_statuses(&mut siblings, [timer_wait, 0, 0], now);
+        let uplink = exchange_statuses(&mut siblings, [input_wait, 0, 0], now);
         // The last status of a slow node counts until the next one.
-        let is_held_down = now < 9 * PING_INTERVAL + HOLD_DOWN_TIME;
+        let is_held_down = now < 9 * PING_INTERVAL + 10 * SECOND;
         assert_eq!(uplink.is_none(), is_held_down, "now = {now}");
     }
 }
@@ -123,7 +121,7 @@ fn the_role_does_not_move_to_a_node_whose_cores_are_saturated() {
 
 #[test]
 fn a_busy_node_passes_on_its_queries_if_it_is_slow_but_not_flooded() {
-    for (rate, timer_wait, expected) in [
+    for (rate, input_wait, expected) in [
         (2_000, 0, None),
         (2_000, 3_500, Some(0)),
         (9_000, 3_500, None),
@@ -131,7 +129,7 @@ fn a_busy_node_passes_on_its_queries_if_it_is_slow_but_not_flooded() {
         let mut siblings = create_siblings(0);
         siblings.rate = rate;
         assert_eq!(
-            exchange_statuses(&mut siblings, [0, timer_wait, 0], 1),
+            exchange_statuses(&mut siblings, [0, input_wait, 0], 1),
             expected
         );
     }
@@ -145,7 +143,7 @@ fn a_slow_link_to_a_sibling_counts_against_it_and_shortens_its_deadline() {
         sent_at: 5 * SECOND,
         clock_difference: Some(5_010_000),
         quorum_round_trip: Some(ROUND_TRIP as u32),
-        timer_wait: 0,
+        input_wait: 0,
         is_saturated: false,
     };
     siblings.handle_status(UPLINK, &status, 10 * MILLISECOND);

@@ -1,7 +1,7 @@
-//! Measures how long a node cannot run, as when a hypervisor gives its cores to other tenants.
+//! Measures how long a node's inputs wait, as when a hypervisor gives its cores or its network thread to other tenants.
 //!
-//! No input shows that time, because a request that arrives in a pause is only read after it. A timer that was
-//! set before the pause does (journal/design/uplink-selection.md).
+//! No request shows that time, because one that arrives in a pause is only read after it. A timer that was
+//! set before the pause does, and so do the pings (journal/design/uplink-selection.md).
 
 use crate::time::Micros;
 use crate::timing::{MAX_SLACK, PING_INTERVAL};
@@ -9,27 +9,38 @@ use crate::timing::{MAX_SLACK, PING_INTERVAL};
 /// The time between two samples of a node with queries or batches. An idle node takes one with each ping.
 const SAMPLE_INTERVAL: Micros = MAX_SLACK;
 /// The inverse of a new sample's weight.
-const SMOOTHING_FACTOR: Micros = 32;
+const SMOOTHING_FACTOR: Micros = 64;
+/// The same for pings, which are fewer.
+const PING_SMOOTHING_FACTOR: Micros = 8;
+/// A ping waits in both directions, and the mean of so few samples often exceeds the true one.
+const PING_DELAY_DIVISOR: Micros = 3;
 
-/// The mean time from an arbitrary moment until the node takes a step.
-pub(super) struct TimerWait {
-    mean: Micros,
+/// The mean time from an arbitrary moment until the node handles an input.
+pub(super) struct InputWait {
+    timer_delay: Micros,
+    ping_delay: Micros,
     due_at: Micros,
     /// Until when samples have a timer of their own.
     active_until: Micros,
 }
 
-impl TimerWait {
+impl InputWait {
     pub fn new() -> Self {
         Self {
-            mean: 0,
+            timer_delay: 0,
+            ping_delay: 0,
             due_at: Micros::MAX,
             active_until: 0,
         }
     }
 
     pub fn get_mean(&self) -> Micros {
-        self.mean
+        self.timer_delay.max(self.ping_delay / PING_DELAY_DIVISOR)
+    }
+
+    /// Takes the `delay` that the last pings of all links have had in common.
+    pub fn observe_pings(&mut self, delay: Micros) {
+        add_sample(&mut self.ping_delay, delay, PING_SMOOTHING_FACTOR);
     }
 
     /// Takes a query or a batch.
@@ -41,9 +52,8 @@ impl TimerWait {
     /// Takes a step at `now`. A wait of up to `wake_interval` is intended, and counts as none.
     pub fn observe_step(&mut self, wake_interval: Micros, next_ping_at: Micros, now: Micros) {
         if let Some(wait) = now.checked_sub(self.due_at) {
-            // One long pause is no lasting slowness, so it gives one sample, which is limited.
-            let sample = wait.min(SAMPLE_INTERVAL) * Micros::from(wait > wake_interval);
-            self.mean = ((SMOOTHING_FACTOR - 1) * self.mean + sample) / SMOOTHING_FACTOR;
+            let sample = wait * Micros::from(wait > wake_interval);
+            add_sample(&mut self.timer_delay, sample, SMOOTHING_FACTOR);
             self.due_at = now + SAMPLE_INTERVAL - wait % SAMPLE_INTERVAL;
         }
         if now >= self.active_until {
@@ -56,6 +66,11 @@ impl TimerWait {
     }
 }
 
+/// One long pause is no lasting slowness, so `sample` counts as at most [`MAX_SLACK`].
+fn add_sample(mean: &mut Micros, sample: Micros, smoothing_factor: Micros) {
+    *mean = ((smoothing_factor - 1) * *mean + sample.min(MAX_SLACK)) / smoothing_factor;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -63,8 +78,8 @@ mod tests {
 
     /// Returns the mean of a busy node that is paused for the first `pause` of every `period`.
     fn measure_mean(pause: Micros, period: Micros) -> Micros {
-        let (mut wait, mut now) = (TimerWait::new(), 0);
-        while now < 5 * SECOND {
+        let (mut wait, mut now) = (InputWait::new(), 0);
+        while now < 10 * SECOND {
             wait.observe_work(now);
             now = wait.get_timeout();
             now += pause.saturating_sub(now % period);
@@ -83,7 +98,7 @@ mod tests {
 
     #[test]
     fn one_long_pause_adds_under_a_millisecond() {
-        let mut wait = TimerWait::new();
+        let mut wait = InputWait::new();
         wait.observe_work(0);
         wait.observe_step(0, SECOND, 300 * MILLISECOND);
         assert!((1..MILLISECOND).contains(&wait.get_mean()));
@@ -91,7 +106,7 @@ mod tests {
 
     #[test]
     fn an_idle_node_wakes_only_for_its_pings() {
-        let mut wait = TimerWait::new();
+        let mut wait = InputWait::new();
         wait.observe_work(0);
         wait.observe_step(0, SECOND, SAMPLE_INTERVAL);
         assert_eq!(wait.get_timeout(), 2 * SAMPLE_INTERVAL);
