@@ -48,7 +48,7 @@ impl HedgeBudget {
 
     /// Returns whether a batch may send spare requests, which leave a reserve for the hedges of late members.
     pub fn has_surplus(&self) -> bool {
-        self.has_idle_links && self.bucket.get_balance() > MIN_BURST_BYTES / 2.0
+        self.bucket.get_balance() > MIN_BURST_BYTES / 2.0
     }
 
     /// Returns whether a request may be sent, which with its reply takes `byte_count` bytes.
@@ -92,10 +92,8 @@ mod tests {
     }
 
     #[test]
-    fn spare_requests_need_idle_links_and_leave_half_of_a_burst() {
+    fn spare_requests_leave_half_of_a_burst() {
         let mut budget = HedgeBudget::default();
-        assert!(!budget.has_surplus());
-        budget.has_idle_links = true;
         assert!(budget.has_surplus());
         assert!(budget.add_request(500_000, true));
         assert!(!budget.has_surplus());

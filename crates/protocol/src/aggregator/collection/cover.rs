@@ -108,19 +108,12 @@ pub(super) struct CoverProgress {
     /// The table holders, then the key holders.
     groups: [HolderGroup; 2],
     pub decoded: Vec<DecodedValues>,
-    /// The least that any holder is asked for. With [`Part::Words`], either of two holders suffices at the cut-off.
-    min_part: Part,
     has_started_decoding: bool,
     has_reported_mismatch: bool,
 }
 
 impl CoverProgress {
-    pub fn new(
-        consortium: &Consortium,
-        owner_index: usize,
-        plan: &OwnerCover,
-        min_part: Part,
-    ) -> Self {
+    pub fn new(consortium: &Consortium, owner_index: usize, plan: &OwnerCover) -> Self {
         let members = &consortium.manifest.members;
         let create_holder = |&member_index: &usize| {
             let &(member, nodes) = plan
@@ -147,7 +140,6 @@ impl CoverProgress {
                 vote_count: 0,
             }),
             decoded: Vec::new(),
-            min_part,
             has_started_decoding: false,
             has_reported_mismatch: false,
         }
@@ -204,7 +196,6 @@ impl CoverProgress {
             while let Some(part) =
                 group.get_needed_part(|holder| get_timeliness(holder) == Timeliness::OnTime)
             {
-                let part = part.max(self.min_part);
                 let is_replacement = group
                     .holders
                     .iter()
