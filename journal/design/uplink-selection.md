@@ -75,6 +75,17 @@ The timer costs a node with little traffic up to 40 wake-ups a second, or by cal
 In the second row the healthy nodes lost nothing, but the slow ones refused forwarded queries after 83 to 153 ms: two pauses in consecutive steps looked like long steps. The admission controller no longer does that.
 What remains at a slow node is its own wait before it reads a request and before it answers. Only a client can avoid those.
 
+Commit ef38aab0 also has the new admission, covers and pacing, so the next table is not this change's own gain. Each row has its own seed, and the old build ran first.
+
+| 17,000 queries/s | before: verdicts | complete | CPU, µs | ef38aab0: verdicts | complete | CPU, µs |
+|---|---|---|---|---|---|---|
+| `slow-uplinks` | .9993 | .998 | 629 | 1 | .9998 | 748 |
+| `slow-uplinks` | .9972 | .966 | 693 | .99993 | .9999 | 762 |
+| `slow-uplinks`, plain clients | | | | .99995 | .9999 | 646 |
+| nodes m00-1 and m03-2 lose 55% | .9995 | .985 | 573 | .99993 | .9991 | 749 |
+
+In `slow-nodes`, that commit gave .9993 verdicts and .946 complete, and 4 of 54,888 forwarded queries went to another node than node 0. Separate machines have not run it.
+
 ## Hops 1 and 2
 
 A trace showed nothing to take off their critical path. Blinding takes 0.1 ms, since blinds are precomputed, and finalizing 0.3 ms, both with their handovers. The prepare already runs beside the scoring, and no query waited for it.

@@ -116,7 +116,7 @@ fn an_uplink_node_that_keeps_pausing_passes_its_role_and_its_queries_to_a_siblin
         cluster.run_for(end.saturating_sub(cluster.get_time()));
     }
     assert_eq!(senders[0], FORWARDER);
-    assert_eq!(senders[senders.len() - 20..], [UPLINK; 20]);
+    assert!(senders.ends_with(&[UPLINK; 20]), "{senders:?}");
     // An idle node takes few samples.
     cluster.run_for(60 * SECOND);
     assert!(run_query_at_forwarder(&mut cluster, 1).0);
