@@ -284,6 +284,8 @@ class QueryPath:
 def list_paths(trace: Trace, skip_s: float, threshold: int) -> list[QueryPath]:
     """Follows each query that starts `skip_s` after the first, and whose ID was sent only once."""
     arrivals = {key: events for (kind, key), events in trace.events.items() if kind == ARRIVED}
+    if not arrivals:
+        raise SystemExit("the directory holds no *.trace.zst file with a query")
     start = min(events[0].time for events in arrivals.values()) + 1000 * skip_s
     paths = []
     for query, (arrival, *retries) in arrivals.items():
