@@ -91,3 +91,6 @@ A successor still needs about 20 ms to notice, 40 ms for k members and 33 ms for
 has already sent is also lost while its injected delay lasts.
 
 In an earlier run, half of the losses were verdicts that the uplink node had after 184 to 193 ms, when the forwarding node had just refused them. That rule has since been removed.
+
+The same events with the later changes of that day and another seed gave .99962. The four failures of aggregators lost 19 queries together. But 105 were lost in the three seconds after the two aggregators with empty disks had
+restarted, 42 of them as `overloaded`, and 9 answers of running nodes were late. The first run had its 5 late answers in the same second. The cause was not found. **The whole of `faults.toml` was not run for this entry.**
