@@ -45,3 +45,52 @@ of 38 such waits. That delay is injected, so part of this gain exists only where
 
 The least latency is just before a collapse, and three quarters of the gain are had at 70%. The intervals therefore grow from 50 to 80% instead of from 30 to 70%. Longer intervals lower the use, so it settles within that range.
 Both signals, that use and a thread's own wait for a core, now lengthen steps by the same rule: to at most 4 ms at members, and 1 ms at aggregators.
+
+## One wait instead of three
+
+A link sent a frame only every 4 ms unless a message was urgent, so a query could wait on hops 1, 3 and 7. Ticks existed only in the mode for shared cores, or above 40,000 queries/s.
+These are 17,000 queries/s on 26 cores, without stalls or growth. About 5.6 of a query's packets are HTTP and siblings', and the others are an aggregator's.
+
+| frame interval, ms | ticks, ms | p50, ms | packets |
+|---|---|---|---|
+| 4 | none | 128.8, 128.9 | 15.3, 15.5 |
+| none | none | 125.2 | 18.6 |
+| none | 4 | 126.4 | 16.6 |
+| **none** | **6** | 126.9, 127.5 | 15.8, 15.9 |
+| none | 8 | 127.5 | 15.3 |
+| 4 | 8 | 130.5 | 14.5 |
+
+A tick merges the same frames, and also their curve arithmetic, so the frame interval was deleted, and so was the rate from which ticks start. Ticks of 8 ms cost no packet, but while every node lost 15% of its time they were
+.84 to .89 complete, against .93 and .95 for 2 and 4 ms. **The choice of 6 ms costs an aggregator about 5% more packets than before.** In the simulator's `near-capacity` (scale 4, eight seeds), the verdicts were .9962 at first,
+.9992 with the new pacer, and .9990 with these ticks; the recall was .9933, .9962 and .9970.
+
+## Slots
+
+With the new pacer, one stream of batches is the cheapest way to fewer packets. This is another seed of the same load, without a frame interval.
+
+| variant | p50, ms | packets to and from aggregators |
+|---|---|---|
+| ticks of 8 ms | 124.8 | 9.4 |
+| ticks of 12 ms | 126.3 | 8.4 |
+| three coordinators | 126.6 | 7.8 |
+| batches every 12 ms; 16 ms | 127.0; 129.3 | 8.0; 7.2 |
+| slots of 4 ms; 6 ms; 8 ms | 125.5; 127.6; 128.6 | 6.9; 5.8; 5.1 |
+
+**They are still not the default, because their margins multiply pauses.** With `slow-nodes`, slots of 5 ms took 157 to 165 ms and were .63 to .80 complete, against 151 to 157 ms and .81 to .85 without them.
+With a fixed grace time of 0 or 1 ms, a fixed margin of 1 or 2 ms for the tokens, and unlimited extra batches, they were level (.85 to .91, against .84 to .89), with 15 to 20% fewer packets at aggregators. That variant deletes two learned margins, but was not run
+with hundreds of members, for which they exist, nor through the simulator's failures. It is the next step where an aggregator's packets are the limit.
+
+## No gain
+
+| attempt | result |
+|---|---|
+| half the batch interval for a query within 12 ms of missing its cut-off | `slow-aggregators`, eight alternating seconds each: .888 complete against .893, with 5% more packets |
+| saving six or eight wake-ups instead of two | none |
+| shares without slack | none, with 8% more packets |
+| aggregators' steps of 0.25 ms; batches every 6 ms; 256 elements within a step | under 0.5 ms each |
+| members' steps of 0.5 ms | 1 ms, for 40% more wake-ups |
+| no time reserved for a gateway's steps, with `slow-nodes` | .992 verdicts against .994 to .998 |
+| ending an aggregator's sleep when an injected link delay ends | not run: it would only change the local cluster |
+
+Waking only for the link that completes a hop was not built. A member cannot tell from the socket whether a frame is a batch, or the first or the last reply of a quorum.
+Handovers to other threads were left alone: traces give all of them and the sync 1.7 ms.
