@@ -64,6 +64,24 @@ A tick merges the same frames, and also their curve arithmetic, so the frame int
 .84 to .89 complete, against .93 and .95 for 2 and 4 ms. **The choice of 6 ms costs an aggregator about 5% more packets than before.** In the simulator's `near-capacity` (scale 4, eight seeds), the verdicts were .9962 at first,
 .9992 with the new pacer, and .9990 with these ticks; the recall was .9933, .9962 and .9970.
 
+## One coordinator for a tick
+
+**Wrong guess: a tick's queries share their frames.** Each query's fingerprint drew its coordinator. Near capacity all five have weight, so a tick made up to five submissions and 25 frames of shares, which the frame interval had merged.
+Its removal lowered the simulated best rate from 69,000 to 64,000 a second. The draw now follows the member and the ID's timestamp in steps of 16 ms. These are the simulator's separate machines at scale 4.
+
+| variant | verdicts a second at 80,000/s: seed 0; seeds 1 to 3 | 45,000/s, six seeds: verdicts | recall | p50, ms | frames |
+|---|---|---|---|---|---|
+| the fingerprint draws | 58,200; 57,300 | .978 | .989 | 142 | 3.5 |
+| that, with ticks of 12 ms | 66,900; 60,800 | .980 | .987 | 144 | 3.4 |
+| **the timestamp draws** | 67,300; 61,700 | .994 | .998 | 137 | 3.4 |
+
+The cost is that a member's IDs with one timestamp all go to one coordinator, until its delay lowers its weight.
+
+## The highest rate
+
+Punctual timers add 0.3 wake-ups to a query. At 38,000 queries/s, 18 cores gave .70 to .86 verdicts with them, and .90 and .91 when timers waited like inputs, which added 7 ms. A rule that made them wait from 76 to 84% of the cores
+**showed no gain** at 36,000/s (.966 to 1 with it, .92 to 1 without), and was dropped. The saturation rate of one machine may therefore be up to a tenth lower than it could be.
+
 ## Slots
 
 With the new pacer, one stream of batches is the cheapest way to fewer packets. This is another seed of the same load, without a frame interval.

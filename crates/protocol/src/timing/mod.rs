@@ -20,6 +20,7 @@ mod token_bucket;
 
 pub use admission_filter::AdmissionFilter;
 pub use pacing::{Pacing, PathTimes, ThreadWaits};
+pub(crate) use phase::GOLDEN_RATIO_STEP;
 pub use phase::compute_repeat_time;
 pub use schedule::Schedule;
 pub use token_bucket::TokenBucket;

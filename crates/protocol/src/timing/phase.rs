@@ -9,7 +9,7 @@ use super::SMALL_CONSORTIUM_SIZE;
 use crate::time::Micros;
 
 /// 2^16 divided by the golden ratio, whose multiples are evenly spread for any number of members.
-const PHASE_STEP: u16 = 40_503;
+pub const GOLDEN_RATIO_STEP: u16 = 40_503;
 
 /// Returns when a node of `member` repeats work that it does at `now`: after at most `interval`, and at least three
 /// quarters of it. From the fourth repetition on, the times have the member's phase on the node's clock.
@@ -18,7 +18,7 @@ pub fn compute_repeat_time(member: MemberId, interval: Micros, now: Micros) -> M
     if usize::from(member.0) < SMALL_CONSORTIUM_SIZE {
         return now + interval;
     }
-    let phase = (Micros::from(member.0.wrapping_mul(PHASE_STEP)) * interval) >> u16::BITS;
+    let phase = (Micros::from(member.0.wrapping_mul(GOLDEN_RATIO_STEP)) * interval) >> u16::BITS;
     now + interval - ((now + phase) % interval).min(interval / 4)
 }
 
