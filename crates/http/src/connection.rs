@@ -82,7 +82,7 @@ impl<R: Router> ConnectionServer<R> {
         shutdown: watch::Receiver<()>,
     ) -> Result<(), ConnectionError> {
         stream.set_nodelay(true)?;
-        let stream = MovableStream::new(stream);
+        let stream = MovableStream::new(stream, state.arrival.clone());
         let header_deadline = Instant::now() + self.header_timeout;
         // Boxed, so that a connection's task does not reserve memory for both stream types.
         match &self.acceptor {
@@ -126,7 +126,13 @@ impl<R: Router> ConnectionServer<R> {
             let request = request
                 .map(|body| RequestBody::new(body, state.clone(), self.body_timeout, is_encoded));
             let router = self.router.clone();
-            async move { Ok::<_, Infallible>(answer_request(router, request).await) }
+            let is_sequential = request.version() != hyper::Version::HTTP_2;
+            let arrival = is_sequential.then(|| state.arrival.clone());
+            async move {
+                let response = answer_request(router, request).await;
+                arrival.inspect(|arrival| arrival.record_response());
+                Ok::<_, Infallible>(response)
+            }
         });
         let stream = TokioIo::new(ShortReads::new(stream, state.clone()));
         let mut connection = pin!(self.builder.serve_connection(stream, service));

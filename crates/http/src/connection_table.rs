@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::client_certificates::ClientCertificate;
 use crate::query_threads::QueryThreads;
 use crate::response::Rejection;
+use crate::socket_wait::ArrivalTime;
 
 /// What each connection may buffer even if a shared budget is exhausted. It exceeds a usual query.
 const RESERVED_BYTES_PER_CONNECTION: usize = 8 << 10;
@@ -96,6 +97,7 @@ impl ConnectionTable {
             sequence,
             is_authenticated: AtomicBool::new(false),
             client_certificate: OnceLock::new(),
+            arrival: Arc::default(),
             reserved_bytes: Semaphore::new(RESERVED_BYTES_PER_CONNECTION),
         });
         self.open_connections.increment(1);
@@ -147,6 +149,7 @@ pub(crate) struct ConnectionState {
     sequence: u64,
     is_authenticated: AtomicBool,
     pub client_certificate: OnceLock<Arc<ClientCertificate>>,
+    pub arrival: Arc<ArrivalTime>,
     reserved_bytes: Semaphore,
 }
 

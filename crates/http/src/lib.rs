@@ -26,6 +26,7 @@ mod response;
 mod routes;
 mod server;
 mod short_reads;
+mod socket_wait;
 mod statistics_backend;
 mod trace_context;
 mod traffic;

@@ -20,6 +20,8 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::socket_wait::{ArrivalTime, enable_timestamps};
+
 /// The number of queries over which their rate is measured. The backlog after a short pause must not fill it.
 const SAMPLE_SIZE: usize = 1_024;
 /// The queries per second from which the threads are used. HTTP then takes about a fifth of a core.
@@ -186,12 +188,15 @@ pub(crate) struct MovableStream {
     /// `None` after a failed move.
     stream: Option<TcpStream>,
     thread_number: usize,
+    arrival: Arc<ArrivalTime>,
 }
 
 impl MovableStream {
-    /// `stream` must belong to the server's runtime.
-    pub(crate) fn new(stream: TcpStream) -> Self {
+    /// `stream` must belong to the server's runtime. Each read updates `arrival`.
+    pub(crate) fn new(stream: TcpStream, arrival: Arc<ArrivalTime>) -> Self {
+        enable_timestamps(&stream);
         Self {
+            arrival,
             stream: Some(stream),
             thread_number: 0,
         }
@@ -214,7 +219,8 @@ impl AsyncRead for MovableStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.get_local_stream()?.poll_read(context, buffer)
+        let arrival = self.arrival.clone();
+        arrival.poll_read(&*self.get_local_stream()?, context, buffer)
     }
 }
 
@@ -260,7 +266,7 @@ mod tests {
     async fn open_connection(threads: &Arc<QueryThreads>) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).await;
-        let mut stream = MovableStream::new(listener.accept().await.unwrap().0);
+        let mut stream = MovableStream::new(listener.accept().await.unwrap().0, Arc::default());
         threads.spawn_connection(Box::pin(async move {
             while stream.read_u8().await.is_ok() {
                 stream.write_u8(THREAD_NUMBER.get() as u8).await.unwrap();

@@ -360,8 +360,9 @@ impl<B: MemberBackend> Router for MemberRouter<B> {
     async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
             let authorizer = &self.node.authorizer;
-            let received_at = Instant::now();
-            self.threads.observe_query(received_at);
+            let now = Instant::now();
+            let received_at = request.body().connection.arrival.get_start_time(now);
+            self.threads.observe_query(now);
             let is_cancellable = request.version() == hyper::Version::HTTP_2;
             let (token, body) = split_request(request)?;
             if (authorizer.authorize_query(&token, received_at).await?).is_none() {
