@@ -28,6 +28,8 @@ const UPDATE_INTERVAL: Micros = QUERY_DEADLINE / 8;
 const DELAY_RATIO: Micros = 3;
 /// How much more a delay counts on saturated cores, where every hop waits, and a little more load makes all queries late.
 const SATURATED_CORES_GAIN: f64 = 1.5;
+/// How much it counts otherwise before the first refusal.
+const ONSET_GAIN: f64 = 0.7;
 /// The run-queue wait from which a long step is no pause, whoever uses the cores.
 const STARVED_CORE_WAIT: Micros = MILLISECOND;
 /// The fraction of slow queries from which a delay counts in full.
@@ -39,13 +41,19 @@ const SCARCITY_TIME: Micros = SECOND;
 const SURGE_FACTOR: f64 = 1.5;
 /// The queries per second by which it may exceed that by chance.
 const RATE_NOISE: f64 = 60.0;
-/// The part of the admitted rate that a new window holds: in general, and if most queries would time out.
-const INITIAL_FRACTIONS: [f64; 2] = [0.8, 0.5];
+/// The multiple of the admitted rate that a new window holds. It refuses nothing if the delay soon passes.
+const INITIAL_FRACTION: f64 = 1.1;
+/// The same if most queries would time out.
+const FATAL_FRACTION: f64 = 0.4;
+/// The same on saturated cores, if some do.
+const COLLAPSE_FRACTION: f64 = 0.8;
 /// The fraction of a surge's queries that must time out to show a queue that the first two hops do not pass.
-const HIDDEN_QUEUE_TIMEOUT_FRACTION: f64 = 0.6;
+const HIDDEN_QUEUE_TIMEOUT_FRACTION: f64 = 0.8;
 /// The load of such a queue.
 const HIDDEN_QUEUE_LOAD: f64 = 2.0;
-/// The load while the uplink node refuses queries: the window exists and does not grow, but that node's does the limiting.
+/// The fraction of forwarded queries that an overloaded uplink node refuses.
+const UPLINK_REFUSAL_FRACTION: f64 = 0.05;
+/// The load in that state: the window exists and does not grow, but that node's does the limiting.
 const UPLINK_REFUSAL_LOAD: f64 = 1.01;
 /// The fraction of live queries that may time out without being evidence of an overload.
 const MAX_TIMEOUT_FRACTION: f64 = 0.05;
@@ -99,8 +107,7 @@ pub(crate) struct CongestionController {
     timeouts: Rate,
     /// The fraction of queries that time out, smoothed over a deadline.
     lasting_timeout_fraction: f64,
-    /// Whether the uplink node has refused a query since the last update.
-    has_uplink_refusal: bool,
+    uplink_refusals: Rate,
     /// The admitted rate over about half a second without congestion.
     served_rate: f64,
     updated_at: Micros,
@@ -133,7 +140,7 @@ impl CongestionController {
             slow_answers: Rate::default(),
             timeouts: Rate::default(),
             lasting_timeout_fraction: 0.0,
-            has_uplink_refusal: false,
+            uplink_refusals: Rate::default(),
             served_rate: 0.0,
             updated_at: 0,
             scarce_until: 0,
@@ -247,7 +254,7 @@ impl CongestionController {
     /// Takes a live query that the uplink node has refused as overloaded. This node measures no delay while it forwards,
     /// and would otherwise have no window when it starts to run its queries, and their retries, itself.
     pub fn observe_uplink_refusal(&mut self) {
-        self.has_uplink_refusal = true;
+        self.uplink_refusals.count += 1;
     }
 
     /// Takes the end of a background query. `is_lost` says whether it was shed or has timed out.
@@ -278,7 +285,7 @@ impl CongestionController {
     }
 
     /// Returns the load, and whether most queries would time out at the current rate.
-    fn compute_load(&mut self, slow_fraction: f64, path_time: Micros) -> (f64, bool) {
+    fn compute_load(&self, slow_fraction: f64, path_time: Micros) -> (f64, bool) {
         // Slow queries show only when they end, but a delay of the whole spare time predicts them.
         let spare_time = (GATEWAY_TIMEOUT - MAX_SLACK).saturating_sub(path_time);
         let is_fatal = self.delay > spare_time;
@@ -286,16 +293,17 @@ impl CongestionController {
             _ if is_fatal => (1.0, 1.0),
             CoreUse::Saturated => (SATURATED_CORES_GAIN, 0.5),
             _ if self.get_window().is_some() => (1.0, self.delay as f64 / spare_time.max(1) as f64),
-            _ => (1.0, 0.0),
+            _ => (ONSET_GAIN, 0.0),
         };
         let delay_load = gain * self.delay as f64 / self.target as f64;
         let harm = (slow_fraction / FULL_SLOW_FRACTION).clamp(min_harm, 1.0);
-        let has_uplink_refusal = std::mem::take(&mut self.has_uplink_refusal);
+        let is_uplink_overloaded = self.uplink_refusals.per_second
+            > UPLINK_REFUSAL_FRACTION * self.admissions.per_second.max(RATE_NOISE);
         let min_load =
             if self.is_surge() && self.lasting_timeout_fraction > HIDDEN_QUEUE_TIMEOUT_FRACTION {
                 HIDDEN_QUEUE_LOAD
             } else {
-                UPLINK_REFUSAL_LOAD * f64::from(has_uplink_refusal)
+                UPLINK_REFUSAL_LOAD * f64::from(is_uplink_overloaded)
             };
         (
             (delay_load * harm).max(min_load),
@@ -312,6 +320,7 @@ impl CongestionController {
         self.updated_at = now;
         self.update_delay(now);
         let rate = self.admissions.update(elapsed);
+        self.uplink_refusals.update(elapsed);
         let timeout_rate = self.timeouts.update(elapsed);
         let slow_rate = self.slow_answers.update(elapsed) + timeout_rate;
         let finish_rate = (self.timely_answers.update(elapsed) + slow_rate).max(RATE_NOISE);
@@ -322,28 +331,36 @@ impl CongestionController {
         self.timeout_margin =
             queue_margin.max((MAX_SLACK as f64 * timeout_fraction.powi(2)) as Micros);
 
+        let usual_rate = self.get_usual_rate();
+        let max_rate = usual_rate.max(SURGE_FACTOR * rate);
         // The backlog of a pause drains by itself, but saturated cores do not recover.
         let is_collapsing = (self.queue_delay.core_use == CoreUse::Saturated
             || (self.is_thread_starved && is_fatal))
             && load > 1.0
             && timeout_fraction > MAX_TIMEOUT_FRACTION
             && self.get_window().is_none();
-        let usual_rate = self.get_usual_rate();
-        let reduced_rate = INITIAL_FRACTIONS[usize::from(is_fatal)] * rate;
-        if is_collapsing {
-            self.window = Some(Window::new(reduced_rate, now));
-        } else if load > 1.0 && self.window.is_none() {
-            self.window = Some(Window::new(reduced_rate.max(usual_rate), now));
+        let must_bind = is_collapsing || (is_fatal && self.is_surge());
+        if load > 1.0 && self.get_window().is_none() && (self.window.is_none() || must_bind) {
+            let initial_rate = match (is_collapsing, is_fatal) {
+                (true, true) => FATAL_FRACTION * rate,
+                (true, false) => COLLAPSE_FRACTION * rate,
+                (false, true) => usual_rate.max(FATAL_FRACTION * rate),
+                (false, false) => usual_rate.max(INITIAL_FRACTION * rate),
+            };
+            // The delay may pass by itself, but the cores of a busy machine would collapse again.
+            let peak_rate = match self.queue_delay.core_use {
+                CoreUse::Low if !is_collapsing => max_rate,
+                _ => initial_rate,
+            };
+            self.window = Some(Window::new(initial_rate, peak_rate, now));
         }
         let feedback = Feedback {
             delay: self.delay,
             load,
             core_use: self.queue_delay.core_use,
-            max_rate: usual_rate.max(SURGE_FACTOR * rate),
+            max_rate,
             path_time,
-            is_binding: self.filter.take_refusal()
-                || is_collapsing
-                || (is_fatal && self.is_surge()),
+            is_binding: self.filter.take_refusal() || must_bind,
         };
         if let Some(window) = &mut self.window {
             window.adjust_size(&feedback, now);

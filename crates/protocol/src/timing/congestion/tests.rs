@@ -223,13 +223,18 @@ fn frequent_pauses_that_make_queries_time_out_refuse_nothing() {
 }
 
 #[test]
-fn refusals_end_within_two_seconds_if_they_do_not_shorten_the_delay() {
+fn refusals_end_if_they_do_not_shorten_the_delay() {
     for link_delay_ms in [15, 30, 55] {
         let mut model = Model::new();
         model.offer_queries(5, 3_000);
         model.link_delay = link_delay_ms * MILLISECOND;
         model.sync_time = (70 - link_delay_ms) * MILLISECOND;
-        model.offer_queries(5, 2_000);
+        // The baseline includes the delay only after 8 s.
+        let counts = model.offer_queries(5, 4_000);
+        assert!(
+            counts.refusal_count < 2_000,
+            "{link_delay_ms} ms: {counts:?}"
+        );
         let counts = model.offer_queries(5, 3_000);
         assert_eq!(counts.refusal_count, 0, "{link_delay_ms} ms");
     }

@@ -15,13 +15,15 @@ const MIN_DRAINED_DELAY: Micros = 5 * MILLISECOND;
 /// The fraction by which an update shrinks the window for each unit of load above 1.
 const SHRINKAGE_GAIN: f64 = 0.02;
 /// The largest such fraction.
-const MAX_SHRINKAGE: f64 = 0.1;
+const MAX_SHRINKAGE: f64 = 0.25;
 /// The queries that an update adds below a load of 1. Small windows thus catch up with large ones.
 const ADDITIVE_GROWTH: f64 = 0.05;
 /// The fraction of its recent peak to which a window returns quickly. It shrinks too far while a long queue drains.
 const RECOVERY_FRACTION: f64 = 0.8;
 /// The fraction by which an update grows the window for each fraction of that size that it lacks.
 const RECOVERY_GAIN: f64 = 0.25;
+/// The factor by which a window must have grown for a new queue to mark its peak.
+const MIN_PEAK_GROWTH: f64 = 1.3;
 /// The fraction of the peak that an update keeps. That halves it in 1.7 s.
 const PEAK_DECAY: f64 = 0.99;
 /// The fraction of its size at which a window must have changed the delay, if a queue is its cause.
@@ -64,6 +66,8 @@ pub(super) struct Window {
     /// queue behind each other again. It would also refuse the backlog of a pause, so it starts once the window is binding.
     pub pacer: Option<TokenBucket>,
     peak_size: f64,
+    /// The least size since the peak.
+    lowest_size: f64,
     /// The last update with a refusal or a load above 1.
     needed_at: Micros,
     /// The delays of the last updates, oldest first.
@@ -72,13 +76,16 @@ pub(super) struct Window {
 }
 
 impl Window {
-    /// Creates a window that holds `rate` queries per second even if they all time out.
-    pub fn new(rate: f64, now: Micros) -> Self {
-        let size = (rate * convert_to_seconds(GATEWAY_TIMEOUT)).max(MIN_SIZE);
+    /// Creates a window that holds `rate` queries per second even if they all time out. It returns quickly towards
+    /// `peak_rate`, until that has caused a queue again.
+    pub fn new(rate: f64, peak_rate: f64, now: Micros) -> Self {
+        let [size, peak_size] = [rate, peak_rate]
+            .map(|rate| (rate * convert_to_seconds(GATEWAY_TIMEOUT)).max(MIN_SIZE));
         Self {
             size,
             pacer: None,
-            peak_size: size,
+            peak_size,
+            lowest_size: size,
             needed_at: now,
             recent_delays: [0; 3],
             reference: Reference {
@@ -122,6 +129,10 @@ impl Window {
         };
         self.size = (self.size * (1.0 + change)).max(MIN_SIZE);
         self.peak_size = self.size.max(PEAK_DECAY * self.peak_size);
+        self.lowest_size = self.lowest_size.min(self.size);
+        if headroom < 0.0 && self.size > MIN_PEAK_GROWTH * self.lowest_size {
+            (self.peak_size, self.lowest_size) = (self.size, self.size);
+        }
 
         let similar_delays = self.reference.delay * 2 / 3..=self.reference.delay * 3 / 2;
         if headroom >= 0.0 || !self.is_binding() || !similar_delays.contains(&feedback.delay) {
