@@ -64,6 +64,8 @@ A prototype with 15 blocks for each size gave 663 ± 8 and 632 ± 7, with contro
 "No cache" still rounds sizes and checks an empty list, so the gain over mimalloc alone is somewhat smaller. The cost is a global allocator with `unsafe` code, and up to 2.5 MiB for each thread. The
 resident memory of all nodes at 30,000/s was 12.9 GB, against 12.4 and 13.2 before.
 
+**It is not kept.** At most 3%, and nothing in the one run near the limit, does not pay for an allocator of our own in processes that hold keys. Commit 8a62fb88 has it, and the rates below were measured with it.
+
 ## What failed
 
 | attempt | before | after |

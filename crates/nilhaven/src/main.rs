@@ -4,7 +4,6 @@
 #[macro_use]
 mod printing;
 
-mod allocator;
 mod arguments;
 mod commands;
 mod connection;
@@ -25,7 +24,7 @@ use tracing_appender::non_blocking::WorkerGuard;
 const MAX_RESERVED_DESCRIPTORS: u64 = 1 << 15;
 
 #[global_allocator]
-static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 // Extends the code segment to the next multiple of 2 MiB. Its last part, which holds the standard library and Tokio,
 // can then be mapped with a huge page too.
