@@ -94,3 +94,5 @@ In an earlier run, half of the losses were verdicts that the uplink node had aft
 
 The same events with the later changes of that day and another seed gave .99962. The four failures of aggregators lost 19 queries together. But 105 were lost in the three seconds after the two aggregators with empty disks had
 restarted, 42 of them as `overloaded`, and 9 answers of running nodes were late. The first run had its 5 late answers in the same second. The cause was not found. **The whole of `faults.toml` was not run for this entry.**
+
+With the lower ordinary latency, two silent coordinators again lose no more simulated queries than in 0.3.0, on 192 seeds. That test is no longer an expected failure. No change was measured on it alone.

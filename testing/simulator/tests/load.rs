@@ -56,8 +56,7 @@ fn successors_finish_the_queries_of_two_silent_coordinators_on_many_topologies()
 }
 
 #[test]
-#[should_panic(expected = "more than the 0.86 of release 0.3.0")]
-fn known_issue_two_silent_coordinators_lose_more_queries_than_in_release_0_3_0() {
+fn two_silent_coordinators_lose_no_more_queries_than_in_release_0_3_0() {
     let lost_count = get_mean_loss_count(&TWO_SILENT_COORDINATORS);
     assert!(
         lost_count <= 0.86,
