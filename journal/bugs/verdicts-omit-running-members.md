@@ -24,5 +24,8 @@
 None was kept. They remove up to two thirds of the omissions, but not the causes, and each misses a limit on lost queries. The differences in those losses are
 close to the noise between seeds, so the two changes together are the best lead. Only a refusal in place of every such verdict would end them.
 
+**Partly fixed** by [spare nodes, and covers that are scheduled from the cut-off](../design/hedge-schedule.md). They removed the omissions of the simulated `quiet` on four seeds, and over half of those under pauses.
+A query that reaches its batch under about 70 ms before its cut-off still often omits a member.
+
 **Tests.** `known_issue_verdicts_omit_running_members_at_the_peak` and `known_issue_verdicts_omit_running_members_during_a_partial_partition` in the simulator,
 and `rolling_upgrade_omits_members` in `tests/known_issues`, which are expected to fail.
