@@ -36,13 +36,14 @@ impl Responders {
     }
 
     /// Returns whether a batch asks two nodes of `member` at once: if it would otherwise wait for that member last,
-    /// or if `available_time` may be too short for a cover once the member is overdue.
+    /// or if cores are idle and `available_time` may be too short for a cover once the member is overdue.
     pub fn needs_spare_node(&self, member: MemberId, available_time: Micros, now: Micros) -> bool {
         let replicas = self.members.get(&member);
         (replicas.zip(self.get_round_trip(member, now))).is_some_and(|(replicas, round_trip)| {
             let hedge_round_trip = replicas.cover_round_trip.unwrap_or(round_trip);
             let delay = self.get_usual_delay() + self.short_margin.get();
-            replicas.send_rank.is_far || round_trip + hedge_round_trip + 2 * delay > available_time
+            let lacks_time = round_trip + hedge_round_trip + 2 * delay > available_time;
+            replicas.send_rank.is_far || (lacks_time && !self.lacks_idle_cores)
         })
     }
 
@@ -145,5 +146,19 @@ mod tests {
         let responders = create_responders();
         let needs_spare = |time_ms| responders.needs_spare_node(MEMBER, time_ms * MILLISECOND, 0);
         assert_eq!([35, 36].map(needs_spare), [true, false]);
+    }
+
+    #[test]
+    fn only_a_far_member_gets_a_spare_node_on_scarce_cores() {
+        let mut responders = create_responders();
+        responders.lacks_idle_cores = true;
+        assert!(!responders.needs_spare_node(MEMBER, 0, 0));
+        responders
+            .members
+            .get_mut(&MEMBER)
+            .unwrap()
+            .send_rank
+            .is_far = true;
+        assert!(responders.needs_spare_node(MEMBER, Micros::MAX, 0));
     }
 }
