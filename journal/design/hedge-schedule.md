@@ -26,7 +26,8 @@ and the median query had 102 at the peak and about 70 under noise. On contended 
   Silence counts for the whole member, from its oldest unanswered request, and a silent holder is asked last.
 - **Contention delays no hedge.**
 - **Spare nodes and early covers stop on a busy interface.** The delay of the peers' heartbeats shows that: 2.2 to 2.6 ms under pauses, and mostly 3 to 6 ms near the simulated capacity.
-  The members' median delay cannot tell the two apart: its mean was 8 to 10 ms under pauses, and 6 to 12 ms there.
+  The members' median delay cannot tell the two apart: its mean was 8 to 10 ms under pauses, and 6 to 12 ms there. The limit is 3 ms, and one long delay counts eight times.
+- **On scarce cores only the farthest quarter gets a spare node.** It had half of the gain in the simulator, for a quarter of the frames. This rule's own gain was not measured.
 
 ## Each option's gain
 
@@ -53,21 +54,31 @@ The chosen rules start no more covers than before: 3.5 in a batch under noise.
 | while the median of the overdue requests does | .144 |
 | only once that has lasted 40 to 80 ms (chosen for an idle interface) | .127 |
 
-The simulator, with all changes of that day, without and with these; 4 seeds, and 8 for the last row:
+The simulator, with all changes of that day, without and with these, at scale 16 with 4 seeds. Spare nodes then stopped only at an interface delay of 4 ms:
 
 | load | verdicts | complete | p50, ms | frames a query | bytes |
 |---|---|---|---|---|---|
 | `quiet` | 1, 1 | .9996, 1 | 119.7, 115.9 | 5.3, 5.7 | 10,264, 10,126 |
 | `slow-aggregators` | .9997, .9997 | .977, .993 | 133.3, 128.8 | 6.7, 7.4 | 10,335, 11,018 |
 | `slow-nodes` | .9998, .9998 | .965, .983 | 137.4, 131.1 | 6.6, 7.1 | 11,680, 11,699 |
-| `near-capacity` | .9957, **.9915** | .948, **.936** | 134.8, 135.3 | 2.6, 2.8 | 8,231, 8,965 |
+
+| `near-capacity`, scale 4, 8 seeds | verdicts | complete | bytes |
+|---|---|---|---|
+| without these changes | .9999 | .966 | 8,483 |
+| spare nodes stop at 4 ms | .983 | .964 | 8,981 |
+| at 3 ms, and a long delay counts eight times (chosen) | .9954 | .975 | 8,693 |
+| and not before the interface has been measured under load | .9965 | .954 | 8,768 |
+| the chosen rules, after gateways had begun to send each tick to one coordinator | .9992 | .973 | 8,980 |
+
+Real runs of 8 s with all of that day's changes gave .9999 complete at `high`, .85 and .88 in `slow-aggregators`, and .88 and .93 in `slow-nodes`. Under noise a query then took 16 to 17 kB instead of 13.
+An early variant alone took `peak` from .994 to .998, and its median from 137 to 134 ms.
 
 ## What failed
 
 - **Covering every member that is overdue by the quantile of 1 in 8** once the cut-off is near, and far ones with the batch: `slow-nodes` went from .61 to .63 complete, for 28 kB a query instead of 13.
   Those covers emptied the budget before the real stalls, and mostly arrived after their members.
 - **Judging lateness by the least recent delay.** A delay of the coordinator's interface then started up to 40 covers in a batch, and one simulated run of `noisy` lost a sixth of its queries for 400 ms.
-- **Spare words, and ending spares only after a lasting delay,** were on the main branch for half an hour. `near-capacity` fell to between .94 and .97 verdicts. With 400 members, spare words gained .01 for a third more words.
+- **Spare words, and ending spares only after a lasting delay,** were on the main branch at first. `near-capacity` fell to between .94 and .97 verdicts. With 400 members, spare words gained .01 for a third more words.
 - **No spares for 0.5 s after any queue** was best near the capacity (.997 and .95), but would have ended them for a third to two thirds of the time under noise.
 - Closing each query at its own cut-off, instead of within 4 ms, changed nothing measurable in the simulator.
 - **A responder that reports its stall** was not built. A lookup is synchronous, so a really stalled node can report nothing. Only the injected stalls would have gained.
