@@ -260,7 +260,7 @@ fn slow_members_and_slow_disks_cause_no_overloaded_refusal() {
     }
 }
 
-/// Nor does it shorten a pause. The window of release 0.6.0 refuses queries in both loads.
+/// Nor does it shorten a pause.
 #[test]
 fn frequent_pauses_cause_no_overloaded_refusal() {
     let mut paused = get_load("slow-nodes", SCALE).with_rate(17_000.0);

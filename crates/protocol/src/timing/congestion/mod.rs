@@ -102,6 +102,8 @@ pub(crate) struct CongestionController {
     /// Whether the thread waits [`STARVED_CORE_WAIT`] for a core.
     is_thread_starved: bool,
     admissions: Rate,
+    /// Those of them that siblings have forwarded.
+    forwarded_admissions: Rate,
     timely_answers: Rate,
     slow_answers: Rate,
     timeouts: Rate,
@@ -136,6 +138,7 @@ impl CongestionController {
             request_waits: [0; 3],
             is_thread_starved: false,
             admissions: Rate::default(),
+            forwarded_admissions: Rate::default(),
             timely_answers: Rate::default(),
             slow_answers: Rate::default(),
             timeouts: Rate::default(),
@@ -227,6 +230,11 @@ impl CongestionController {
         true
     }
 
+    /// Takes an admitted query that a sibling has forwarded.
+    pub fn observe_forwarded_admission(&mut self) {
+        self.forwarded_admissions.count += 1;
+    }
+
     /// Tells the filter how many queries it may pass until the next step.
     pub fn update_filter(&mut self, query_count: usize, now: Micros) {
         let vacancy_count = self.count_vacancies(query_count, now);
@@ -284,6 +292,15 @@ impl CongestionController {
         self.delay = delay - self.constant_delay;
     }
 
+    /// Returns whether a surge times out in a queue that the first two hops do not pass, such as the acceptors'.
+    fn has_hidden_queue(&self) -> bool {
+        // Siblings' queries have only moved here from another node, unless no delay is measured that would tell.
+        let moved_rate = self.forwarded_admissions.per_second
+            * f64::from(self.queue_delay.is_measured(self.updated_at));
+        self.lasting_timeout_fraction > HIDDEN_QUEUE_TIMEOUT_FRACTION
+            && self.admissions.per_second - moved_rate > self.get_usual_rate() + RATE_NOISE
+    }
+
     /// Returns the load, and whether most queries would time out at the current rate.
     fn compute_load(&self, slow_fraction: f64, path_time: Micros) -> (f64, bool) {
         // Slow queries show only when they end, but a delay of the whole spare time predicts them.
@@ -299,12 +316,11 @@ impl CongestionController {
         let harm = (slow_fraction / FULL_SLOW_FRACTION).clamp(min_harm, 1.0);
         let is_uplink_overloaded = self.uplink_refusals.per_second
             > UPLINK_REFUSAL_FRACTION * self.admissions.per_second.max(RATE_NOISE);
-        let min_load =
-            if self.is_surge() && self.lasting_timeout_fraction > HIDDEN_QUEUE_TIMEOUT_FRACTION {
-                HIDDEN_QUEUE_LOAD
-            } else {
-                UPLINK_REFUSAL_LOAD * f64::from(is_uplink_overloaded)
-            };
+        let min_load = if self.has_hidden_queue() {
+            HIDDEN_QUEUE_LOAD
+        } else {
+            UPLINK_REFUSAL_LOAD * f64::from(is_uplink_overloaded)
+        };
         (
             (delay_load * harm).max(min_load),
             is_fatal || min_load > 0.0,
@@ -321,6 +337,7 @@ impl CongestionController {
         self.update_delay(now);
         let rate = self.admissions.update(elapsed);
         self.uplink_refusals.update(elapsed);
+        self.forwarded_admissions.update(elapsed);
         let timeout_rate = self.timeouts.update(elapsed);
         let slow_rate = self.slow_answers.update(elapsed) + timeout_rate;
         let finish_rate = (self.timely_answers.update(elapsed) + slow_rate).max(RATE_NOISE);

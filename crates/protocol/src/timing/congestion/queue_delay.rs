@@ -65,10 +65,15 @@ impl QueueDelay {
         };
     }
 
-    /// Returns the delay, or 0 without a sample in the last half of a deadline.
+    /// Returns whether there has been a sample in the last half of a deadline.
+    pub fn is_measured(&self, now: Micros) -> bool {
+        now < self.sampled_at + QUERY_DEADLINE / 2
+    }
+
+    /// Returns the delay, or 0 unless [`Self::is_measured`].
     pub fn get(&self, now: Micros) -> Micros {
         let baseline = match self.first_sampled_at {
-            _ if now >= self.sampled_at + QUERY_DEADLINE / 2 => return 0,
+            _ if !self.is_measured(now) => return 0,
             Some(time) if now >= time + FIRST_BASELINE_TIME => self.baseline.get(),
             _ => None,
         };
