@@ -30,6 +30,8 @@ const DELAY_RATIO: Micros = 3;
 const SATURATED_CORES_GAIN: f64 = 1.5;
 /// How much it counts otherwise before the first refusal.
 const ONSET_GAIN: f64 = 0.7;
+/// The fraction of queries that must time out before saturated cores count. Pauses lose fewer.
+const COLLAPSE_TIMEOUT_FRACTION: f64 = 0.25;
 /// The run-queue wait from which a long step is no pause, whoever uses the cores.
 const STARVED_CORE_WAIT: Micros = MILLISECOND;
 /// The fraction of slow queries from which a delay counts in full.
@@ -283,11 +285,19 @@ impl CongestionController {
         })
     }
 
+    /// Returns whether the cores are saturated, and that has lost queries. Some machines are saturated well below their capacity.
+    fn has_overloaded_cores(&self) -> bool {
+        self.queue_delay.core_use == CoreUse::Saturated
+            && (self.get_window().is_some()
+                || self.lasting_timeout_fraction > COLLAPSE_TIMEOUT_FRACTION)
+    }
+
     fn update_delay(&mut self, now: Micros) {
         // A saturated thread shows long before its queries have their tokens, which takes three steps.
         let thread_delays = std::iter::zip(self.input_waits, self.request_waits)
             .map(|(input, request)| request.max(3 * input));
-        let delay = (self.queue_delay.get(now)).max(thread_delays.min().unwrap_or_default());
+        let delay = (self.queue_delay.get(self.has_overloaded_cores(), now))
+            .max(thread_delays.min().unwrap_or_default());
         self.constant_delay = self.constant_delay.min(delay);
         self.delay = delay - self.constant_delay;
     }
@@ -306,12 +316,14 @@ impl CongestionController {
         // Slow queries show only when they end, but a delay of the whole spare time predicts them.
         let spare_time = (GATEWAY_TIMEOUT - MAX_SLACK).saturating_sub(path_time);
         let is_fatal = self.delay > spare_time;
-        let (gain, min_harm) = match self.queue_delay.core_use {
-            _ if is_fatal => (1.0, 1.0),
-            CoreUse::Saturated => (SATURATED_CORES_GAIN, 0.5),
-            _ if self.get_window().is_some() => (1.0, self.delay as f64 / spare_time.max(1) as f64),
-            _ => (ONSET_GAIN, 0.0),
+        let is_binding = self.get_window().is_some();
+        let gain = match (self.has_overloaded_cores(), is_binding || is_fatal) {
+            (true, _) => SATURATED_CORES_GAIN,
+            (false, true) => 1.0,
+            (false, false) => ONSET_GAIN,
         };
+        let min_harm = (self.delay as f64 / spare_time.max(1) as f64).min(1.0)
+            * f64::from(is_binding || is_fatal);
         let delay_load = gain * self.delay as f64 / self.target as f64;
         let harm = (slow_fraction / FULL_SLOW_FRACTION).clamp(min_harm, 1.0);
         let is_uplink_overloaded = self.uplink_refusals.per_second
@@ -351,8 +363,7 @@ impl CongestionController {
         let usual_rate = self.get_usual_rate();
         let max_rate = usual_rate.max(SURGE_FACTOR * rate);
         // The backlog of a pause drains by itself, but saturated cores do not recover.
-        let is_collapsing = (self.queue_delay.core_use == CoreUse::Saturated
-            || (self.is_thread_starved && is_fatal))
+        let is_collapsing = (self.has_overloaded_cores() || (self.is_thread_starved && is_fatal))
             && load > 1.0
             && timeout_fraction > MAX_TIMEOUT_FRACTION
             && self.get_window().is_none();

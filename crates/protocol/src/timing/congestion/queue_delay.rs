@@ -13,7 +13,7 @@ const NEWEST_WINDOW: Micros = QUERY_DEADLINE / 10;
 /// The time constant of the mean delay.
 const MEAN_TIME: Micros = QUERY_DEADLINE / 4;
 /// The percentage of a node's cores that other processes use from which the cores may be saturated.
-const BUSY_CONTENTION_PERCENT: u64 = 70;
+const BUSY_CONTENTION_PERCENT: u64 = 76;
 /// The mean run-queue wait of the node's thread from which they then are.
 const SATURATED_CORE_WAIT: Micros = 100;
 
@@ -71,13 +71,13 @@ impl QueueDelay {
     }
 
     /// Returns the delay, or 0 unless [`Self::is_measured`].
-    pub fn get(&self, now: Micros) -> Micros {
+    pub fn get(&self, uses_mean: bool, now: Micros) -> Micros {
         let baseline = match self.first_sampled_at {
             _ if !self.is_measured(now) => return 0,
             Some(time) if now >= time + FIRST_BASELINE_TIME => self.baseline.get(),
             _ => None,
         };
-        let delay = match self.core_use == CoreUse::Saturated {
+        let delay = match uses_mean {
             true => (self.sum / self.weight) as Micros,
             false => (self.standing.get().unwrap_or_default()).max(
                 self.newest
@@ -102,7 +102,7 @@ mod tests {
         let samples = times_ms.zip(samples_ms.iter().cycle());
         let delays = samples.map(|(time_ms, sample_ms)| {
             delay.add_sample(sample_ms * MILLISECOND, time_ms * MILLISECOND);
-            delay.get(time_ms * MILLISECOND) / MILLISECOND
+            delay.get(delay.core_use == CoreUse::Saturated, time_ms * MILLISECOND) / MILLISECOND
         });
         delays.max().unwrap()
     }
@@ -121,7 +121,7 @@ mod tests {
         add_samples(delay, 0..1_000, &[0]);
         assert_eq!(add_samples(delay, 1_000..1_041, &[65]), 40);
         assert_eq!(add_samples(delay, 1_041..1_161, &[65]), 65);
-        assert_eq!(delay.get(2 * SECOND), 0, "the samples are too old");
+        assert_eq!(delay.get(false, 2 * SECOND), 0, "the samples are too old");
         add_samples(delay, 1_161..17_000, &[65]);
         assert_eq!(add_samples(delay, 17_000..17_100, &[65]), 0);
     }

@@ -241,6 +241,27 @@ fn refusals_end_if_they_do_not_shorten_the_delay() {
 }
 
 #[test]
+fn saturated_cores_refuse_nothing_until_queries_time_out() {
+    let mut model = Model::new();
+    model.controller.observe_waits(ThreadWaits {
+        input: 0,
+        core: 300,
+        contention_percent: 90,
+    });
+    model.sync_time = 40 * MILLISECOND;
+    for link_delay_ms in [0, 30].repeat(200) {
+        model.link_delay = link_delay_ms * MILLISECOND;
+        assert_eq!(model.offer_queries(5, 10).refusal_count, 0);
+    }
+    model.sync_time = 50 * MILLISECOND;
+    let counts = [0, 30].repeat(50).into_iter().map(|link_delay_ms| {
+        model.link_delay = link_delay_ms * MILLISECOND;
+        model.offer_queries(5, 10).refusal_count
+    });
+    assert!(counts.sum::<usize>() > 0);
+}
+
+#[test]
 fn a_surge_that_times_out_after_its_first_two_hops_is_limited() {
     let mut model = Model::new();
     model.offer_queries(2, 3_000);

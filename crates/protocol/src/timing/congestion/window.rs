@@ -34,8 +34,8 @@ const EFFECTIVE_FRACTION: f64 = 0.7;
 fn get_growth_gain(core_use: CoreUse) -> f64 {
     match core_use {
         CoreUse::Low => 0.02,
-        CoreUse::High => 0.008,
-        CoreUse::Saturated => 0.002,
+        CoreUse::High => 0.01,
+        CoreUse::Saturated => 0.005,
     }
 }
 
