@@ -77,3 +77,9 @@ does not explain, and which nobody has traced. No fix of either was tried.
 Both checks keep their limits and loads, and are now expected failures, which go on to 48 seeds if the first pass by chance. **So CI enforces less than before:** the high load needs 0.98 instead of 0.995,
 with its recall of 0.993 and without lateness, on 48 seeds; and the load after a burst only its limits on verdicts and recall. Undoing the takeover fixes would have passed again, but only by the draw.
 An independent reviewer, a model, accepted this as an open bug and not as a fix, and asked for the recall to stay enforced.
+
+## Both are normal tests again
+
+The refusals came from windows that a cold start or the burst had begun, and that outlived their cause. [The new controller](../design/admission-by-queue-and-harm.md) ends them sooner.
+The `Unavailable` losses were queries that closed at their cut-off at one coordinator whose interface had a queue, so that their opening took 30 to 45 ms.
+The high load's test now needs its limits on 6 and on 48 seeds, which includes the former check against a collapse.

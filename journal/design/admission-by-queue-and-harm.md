@@ -35,11 +35,43 @@ The *load* is the queue delay over 8 ms, times the fraction of slow queries over
 | no window at a forwarding node | 45,000/s against 65,000: such a node left its uplink node, and then admitted every retry for 200 ms. |
 | every surge's window starts at 55% of its rate | 0.16 to 0.36% refusals a second after a cold start at 45,000/s |
 | every one starts at 90% | none there, but 35,000/s with retries |
-| **80%, and 50% if the delay leaves no spare time** | both are good |
+| 80%, and 50% if the delay leaves no spare time | Both were good, until more covers brought the capacity nearer to 45,000/s: then 0.8 to 2% refusals. |
+| 130%, and 40% | 0.15% refusals, but 0.2% late in one run with retries |
+| **110%, 40% as soon as no spare time is left, and a first recovery towards the whole rate** | 0.2% refusals, and 0.03% late |
 | only the minimum of 80 to 160 ms | A flood showed 200 ms late. The minimum of 20 to 40 ms now counts beyond 25 ms. |
 | no signal from the gateway's own steps | 3 to 7% late at one gateway with eight times its capacity; none with it, and with refusals outside a step's limit of 256 |
 | growth of 8% an update while the delay is 0 | A gateway's thread gives no warning, and overshot by half. A window now returns quickly only to 80% of its recent peak. |
-| growth of 2% an update on shared cores too | a collapse of half a second every 2 s; now 0.8%, and 0.2% while threads wait |
+| growth of 2% an update on shared cores too | a collapse of half a second every 2 s; now 1%, and 0.5% while threads wait |
 | a pacer from a window's start | It refuses the backlog of a pause, which then keeps the window. It now starts with the first refusal. |
 
 A slow link is a standing delay too. If a binding window shrinks by 30% and the delay stays the same, that delay no longer counts. Only a unit test shows this rule's gain.
+
+Simulated figures are from 1 to 7 seeds, on successive commits whose other changes moved the best rate from 78,000 to 62,000/s. Differences below a third are noise.
+
+## Saturated cores
+
+A first version used the mean as soon as other processes took 70% of the cores and the thread waited 100 µs, and then assumed harm without waiting for it.
+On 18 Xeon cores it gave 32,000 to 46,000 verdicts/s at 70,000 queries/s, 92 to 96% complete, with 0.05 to 0.08% late. The old window had 29,000/s, 18% complete and 0.5% late.
+
+**That was fitted to one machine.** On 32 EPYC hardware threads both conditions hold at 30,000 queries/s, which that machine serves in full. It refused 0.1 to 5% there, and 5 to 6% under pauses,
+and kept only 24,000 to 32,000/s in the overload. The mean now counts only from 76%, and only once a quarter of the queries have timed out for about 200 ms. The harm is measured there as everywhere.
+
+## Giving up early
+
+A temporary patch kept refused queries, and noted when their shares arrived.
+
+| rule | finding | now |
+|---|---|---|
+| a margin of two fifths of the delay in a surge | After one stall in a start at 44,000/s, queries ended at a median of 153 ms, and 5,900 of 9,100 would have opened within 196 ms. | only if the delay leaves no spare time, or in proportion to the square of the fraction that times out |
+| three times the shorter of two steps | Two pauses in a row ended every query older than 85 to 150 ms. | only in a surge, under a binding window, or while the thread waits 1 ms for a core |
+| 8 ms, and a longer opening margin, under any window | not measured alone | deleted |
+| 186 ms without a share | With paused aggregators, 500 of 1,640 timeouts would have opened within 196 ms, but only 30 within 190. | kept, since those refusals would be late |
+| 171 ms without tokens, or after a long pause | not measured | kept; a [wait in the socket](../bugs/socket-wait-not-counted.md) now counts too |
+
+## Open
+
+- The controller has one load and one threshold, but about as many constants as the old one. Most concern the first half second of a window.
+- Shared cores still collapse for about half a second every few seconds of an overload. Whether the window or the host causes that was not separated.
+- The best rate of the same cores was not measured in the same runs, so 90% of it is not shown on a real machine. It moved between 42,000 and 68,000/s with the host's other work.
+- A cold start near the capacity overloads one coordinator for 300 ms. Without admission, six simulated seeds then lose 0.15%, and with it 0.4%.
+- A gateway with one core [still collapses](../bugs/flooded-gateway-collapses.md) at eight times its capacity.

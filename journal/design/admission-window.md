@@ -1,5 +1,7 @@
 # A window on queries in flight
 
+[A later controller](admission-by-queue-and-harm.md) has replaced this one's signals and growth.
+
 ## The problem
 
 Overload should leave 90% of the best verdict rate, with under 0.1% of the answers late. The [rate limit](congestion-control.md#admission) left 0.4 to
