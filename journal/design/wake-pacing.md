@@ -103,6 +103,7 @@ with hundreds of members, for which they exist, nor through the simulator's fail
 | attempt | result |
 |---|---|
 | half the batch interval for a query within 12 ms of missing its cut-off | `slow-aggregators`, eight alternating seconds each: .888 complete against .893, with 5% more packets |
+| growth from 45 or 50 to 70%, after EPYC machines had refused queries at a use of 72 to 75% | `slow-nodes` on 12 and 14 cores, nine alternating pairs: 2 to 5% less CPU time, but 1 to 2 ms slower, 4 points less complete, and no more verdicts. Not run on EPYC |
 | saving six or eight wake-ups instead of two | none |
 | shares without slack | none, with 8% more packets |
 | aggregators' steps of 0.25 ms; batches every 6 ms; 256 elements within a step | under 0.5 ms each |
@@ -112,3 +113,17 @@ with hundreds of members, for which they exist, nor through the simulator's fail
 
 Waking only for the link that completes a hop was not built. A member cannot tell from the socket whether a frame is a batch, or the first or the last reply of a quorum.
 Handovers to other threads were left alone: traces give all of them and the sync 1.7 ms.
+
+## Result
+
+One run each on 26 cores, with the other changes of the same day, so these are not this entry's own gains.
+
+| situation | verdicts | complete | p50, ms | CPU, µs |
+|---|---|---|---|---|
+| `peak`, before; after | .9998; 1 | .996; 1 | 140; 126 | 594; 607 |
+| `quiet`, before; after | 1; 1 | 1; 1 | 129; 123 | 2,946; 3,623 |
+| `high` | 1 | .995 | 134 | 487 |
+| `slow-nodes` | .998 | .91 | 149 | 1,118 |
+
+**`slow-nodes` misses .95 complete, and intervals cannot close that gap.** With steps of 0.5 and 0.25 ms, no ticks and batches every 4 ms, an earlier build was .909 complete, against .905 with steps of 2 and 0.5 ms, ticks of 4 ms and batches every 8 ms.
+The remaining time is the pauses themselves. On 14 cores `peak` takes 122 to 143 ms, depending on the seed and the hour, because it needs the longer intervals there.
