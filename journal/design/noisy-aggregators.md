@@ -74,6 +74,23 @@ With all changes of that day, two runs gave .9961 and .9967 verdicts, and .89 an
 Quorums hide a pause of an OPRF server or an acceptor, but a query has one coordinator, and meets its pauses about seven times. Lost queries had waited 16 ms in hop 3 and 9 ms for their batch, against 4 and 5 ms for the typical one, and
 incomplete ones 9 and 8 ms. Such a query often lacks k members at its cut-off, so no margin saves it. Only a second coordinator would, and [that](backup-coordinator.md) doubles the batch frames, which are scarce on separate machines.
 
+## On scarce cores
+
+Slower machines lose 3 to 4% of these queries to timeouts, and the cut-off was suspected of leaving the opening too little time. One run on 14 cores had 1.4% timeouts and 2.0% refusals. It chose the longest margin by query ID,
+and switched the spare server every 600 ms. *Lost* includes the refusals of forwarded queries.
+
+| variant | lost | incomplete |
+|---|---|---|
+| a margin of up to 32 ms (kept) | 2.63% | 30% |
+| 40 ms | 2.26% | 42% |
+| 48 ms | 2.25% | 51% |
+| 56 ms | 2.26% | 55% |
+| no spare server | 2.7% | 48% |
+| a spare server (kept) | 2.0% | 41% |
+
+So the margin explains about a quarter of the timeouts, and each verdict that 40 ms saves makes over 30 others incomplete. The other lost queries reached their batch after 100 to 120 ms, and closed with k members well after their cut-off.
+They had waited 11 ms in hop 1, 13 in hop 3, 13 for their batch and 12 in hop 5. An immediate batch for such a query was not tried, since it adds batches on cores that are already scarce.
+
 ## Failures
 
 A run had the events of `faults.toml` within 29 s, without its burst and its last kill, and lost 588 of 348,000 queries. One ID in four was traced:
