@@ -27,6 +27,7 @@ and the median query had 102 at the peak and about 70 under noise. On contended 
 - **Contention delays no hedge.**
 - **Spare nodes and early covers stop on a busy interface.** The delay of the peers' heartbeats shows that: 2.2 to 2.6 ms under pauses, and mostly 3 to 6 ms near the simulated capacity.
   The members' median delay cannot tell the two apart: its mean was 8 to 10 ms under pauses, and 6 to 12 ms there. The limit is 3 ms, and one long delay counts eight times.
+  After an idle time, the interface counts as busy for about half a second of load. Spare nodes otherwise cost 2% of the verdicts in the first second of an overload (4,522 against 4,627, the mean of 12 simulated seeds).
 - **On scarce cores only the farthest quarter gets a spare node.** It had half of the gain in the simulator, for a quarter of the frames. This rule's own gain was not measured.
 
 ## Each option's gain
@@ -66,9 +67,9 @@ The simulator, with all changes of that day, without and with these, at scale 16
 |---|---|---|---|
 | without these changes | .9999 | .966 | 8,483 |
 | spare nodes stop at 4 ms | .983 | .964 | 8,981 |
-| at 3 ms, and a long delay counts eight times (chosen) | .9954 | .975 | 8,693 |
-| and not before the interface has been measured under load | .9965 | .954 | 8,768 |
-| the chosen rules, after gateways had begun to send each tick to one coordinator | .9992 | .973 | 8,980 |
+| at 3 ms, and a long delay counts eight times | .9954 | .975 | 8,693 |
+| and not before the interface has been measured under load (chosen) | .9965 | .954 | 8,768 |
+| without that last rule, after gateways had begun to send each tick to one coordinator | .9992 | .973 | 8,980 |
 
 Real runs of 8 s with all of that day's changes gave .9999 complete at `high`, .85 and .88 in `slow-aggregators`, and .88 and .93 in `slow-nodes`. Under noise a query then took 16 to 17 kB instead of 13.
 An early variant alone took `peak` from .994 to .998, and its median from 137 to 134 ms.
