@@ -1,4 +1,4 @@
-//! The rules that depend on a batch's own manifest version.
+//! A batch's first requests, and the rules that depend on its own manifest version.
 
 use nilhaven_crypto::sealing::SealedToken;
 use nilhaven_crypto::sharing::{Contribution, Nonce};
@@ -41,6 +41,8 @@ struct Scenario {
     batch_version: u32,
     /// The ready members, each with its newest version.
     linked: Vec<(u16, u32)>,
+    /// The nodes of each linked member.
+    node_count: u8,
     /// Whether the linked members have answered, if they hold `batch_version`.
     has_scores: bool,
     /// The k and the cohort size that member 0 requires for its cover, if it has one.
@@ -60,6 +62,7 @@ impl Scenario {
             changes: Vec::from_iter(change),
             batch_version: version,
             linked: linked.map(|member| (member, version)).collect(),
+            node_count: 1,
             has_scores: true,
             approved: None,
             cohort_sizes: Vec::new(),
@@ -138,9 +141,12 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             known_run_id: None,
             suspect_ids: Default::default(),
         };
-        responders.handle_ping(MemberId(member), 0, &ping, 0);
+        for node in 0..scenario.node_count {
+            responders.handle_ping(MemberId(member), node, &ping, 0);
+        }
         transitions.observe_ping(MemberId(member), &ping);
     }
+    responders.estimate_batch_times(consortium, 0);
     let query = MemberQuery {
         member: MemberId(1),
         node: 0,
@@ -224,6 +230,13 @@ fn a_batch_uses_no_cover_whose_owner_has_not_approved_its_version() {
     assert!(asks_holders((MIN_RESPONDERS, COHORT_SIZE)));
     assert!(!asks_holders((MIN_RESPONDERS + 1, COHORT_SIZE)));
     assert!(!asks_holders((MIN_RESPONDERS, COHORT_SIZE + 1)));
+}
+
+#[test]
+fn a_batch_with_enough_time_asks_a_spare_node_of_only_a_quarter_of_the_members() {
+    let mut scenario = Scenario::new(0..4, None);
+    (scenario.node_count, scenario.has_scores) = (3, false);
+    assert_eq!(poll_batch(&scenario).len(), 5);
 }
 
 #[test]
