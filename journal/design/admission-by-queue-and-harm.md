@@ -42,6 +42,9 @@ The *load* is the queue delay over 8 ms, times the fraction of slow queries over
 | no signal from the gateway's own steps | 3 to 7% late at one gateway with eight times its capacity; none with it, and with refusals outside a step's limit of 256 |
 | growth of 8% an update while the delay is 0 | A gateway's thread gives no warning, and overshot by half. A window now returns quickly only to 80% of its recent peak. |
 | growth of 2% an update on shared cores too | a collapse of half a second every 2 s; now 1%, and 0.5% while threads wait |
+| after a burst, only the return to the peak | 3.6% refusals half a second later, since the burst's queue had shrunk every window to 4 |
+| a floor at the rate that was served before | 0.1%, and a mild overload oscillated |
+| **that floor, once the offered rate has fallen back to it** | none in 48 seeds |
 | a pacer from a window's start | It refuses the backlog of a pause, which then keeps the window. It now starts with the first refusal. |
 
 A slow link is a standing delay too. If a binding window shrinks by 30% and the delay stays the same, that delay no longer counts. Only a unit test shows this rule's gain.

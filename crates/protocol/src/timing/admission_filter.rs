@@ -16,7 +16,7 @@ const MAX_BACKGROUND_BURST_NS: u64 = QUERY_DEADLINE * 1000;
 #[derive(Debug)]
 pub struct AdmissionFilter {
     credit: AtomicU32,
-    has_refused: AtomicBool,
+    refusal_count: AtomicU32,
     has_spare_capacity: AtomicBool,
     /// The time that one identifier of a background query costs, or 0 if none passes.
     background_interval_ns: AtomicU64,
@@ -29,7 +29,7 @@ impl AdmissionFilter {
     pub(super) fn new(credit: u32, background_rate: f64) -> Self {
         let filter = Self {
             credit: AtomicU32::new(credit),
-            has_refused: AtomicBool::new(false),
+            refusal_count: AtomicU32::new(0),
             has_spare_capacity: AtomicBool::new(true),
             background_interval_ns: AtomicU64::new(0),
             background_paid_until_ns: AtomicU64::new(0),
@@ -87,18 +87,15 @@ impl AdmissionFilter {
     }
 
     pub(super) fn record_refusal(&self) {
-        // Most refusals write no shared memory.
-        if !self.has_refused.load(Relaxed) {
-            self.has_refused.store(true, Relaxed);
-        }
+        self.refusal_count.fetch_add(1, Relaxed);
     }
 
     pub(super) fn set_credit(&self, credit: u32) {
         self.credit.store(credit, Relaxed);
     }
 
-    /// Returns whether a query has been refused since the last call.
-    pub(super) fn take_refusal(&self) -> bool {
-        self.has_refused.swap(false, Relaxed)
+    /// Returns how many live queries have been refused since the last call.
+    pub(super) fn take_refusal_count(&self) -> u32 {
+        self.refusal_count.swap(0, Relaxed)
     }
 }

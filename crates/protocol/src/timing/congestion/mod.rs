@@ -106,6 +106,7 @@ pub(crate) struct CongestionController {
     admissions: Rate,
     /// Those of them that siblings have forwarded.
     forwarded_admissions: Rate,
+    refusals: Rate,
     timely_answers: Rate,
     slow_answers: Rate,
     timeouts: Rate,
@@ -141,6 +142,7 @@ impl CongestionController {
             is_thread_starved: false,
             admissions: Rate::default(),
             forwarded_admissions: Rate::default(),
+            refusals: Rate::default(),
             timely_answers: Rate::default(),
             slow_answers: Rate::default(),
             timeouts: Rate::default(),
@@ -382,13 +384,17 @@ impl CongestionController {
             };
             self.window = Some(Window::new(initial_rate, peak_rate, now));
         }
+        let refusal_count = self.filter.take_refusal_count();
+        self.refusals.count = refusal_count;
         let feedback = Feedback {
+            offered_rate: rate + self.refusals.update(elapsed),
+            usual_rate,
             delay: self.delay,
             load,
             core_use: self.queue_delay.core_use,
             max_rate,
             path_time,
-            is_binding: self.filter.take_refusal() || must_bind,
+            is_binding: refusal_count > 0 || must_bind,
         };
         if let Some(window) = &mut self.window {
             window.adjust_size(&feedback, now);

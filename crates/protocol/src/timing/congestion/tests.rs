@@ -262,6 +262,15 @@ fn saturated_cores_refuse_nothing_until_queries_time_out() {
 }
 
 #[test]
+fn the_usual_rate_is_admitted_soon_after_a_burst_although_its_queue_remains() {
+    let mut model = Model::new();
+    model.offer_queries(2, 3_000);
+    assert!(model.pause_queue(20, 700) > 0);
+    model.pause_queue(2, 300);
+    assert_eq!(model.offer_queries(2, 500).refusal_count, 0);
+}
+
+#[test]
 fn a_surge_that_times_out_after_its_first_two_hops_is_limited() {
     let mut model = Model::new();
     model.offer_queries(2, 3_000);

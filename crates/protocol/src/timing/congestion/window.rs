@@ -1,7 +1,7 @@
 //! How the limit on queries in flight follows the capacity during an overload.
 
 use super::queue_delay::CoreUse;
-use super::{UPDATE_INTERVAL, push_sample};
+use super::{RATE_NOISE, SURGE_FACTOR, UPDATE_INTERVAL, push_sample};
 use crate::time::{MILLISECOND, Micros, convert_to_seconds};
 use crate::timing::{GATEWAY_TIMEOUT, QUERY_DEADLINE, STALL_TIMEOUT, TokenBucket};
 
@@ -24,6 +24,8 @@ const RECOVERY_FRACTION: f64 = 0.8;
 const RECOVERY_GAIN: f64 = 0.25;
 /// The factor by which a window must have grown for a new queue to mark its peak.
 const MIN_PEAK_GROWTH: f64 = 1.3;
+/// The factor by which the offered rate falls when a burst ends, and not by chance.
+const BURST_FACTOR: f64 = 3.0;
 /// The fraction of the peak that an update keeps. That halves it in 1.7 s.
 const PEAK_DECAY: f64 = 0.99;
 /// The fraction of its size at which a window must have changed the delay, if a queue is its cause.
@@ -45,6 +47,10 @@ pub(super) struct Feedback {
     /// Above 1, the window is too large.
     pub load: f64,
     pub core_use: CoreUse,
+    /// The admitted and the refused queries per second.
+    pub offered_rate: f64,
+    /// The queries per second that are no surge.
+    pub usual_rate: f64,
     /// The highest rate for which the window may grow.
     pub max_rate: f64,
     /// A query's time without queues.
@@ -68,6 +74,9 @@ pub(super) struct Window {
     peak_size: f64,
     /// The least size since the peak.
     lowest_size: f64,
+    /// The highest offered rate and the highest usual rate since the start.
+    max_offered_rate: f64,
+    max_usual_rate: f64,
     /// The last update with a refusal or a load above 1.
     needed_at: Micros,
     /// The delays of the last updates, oldest first.
@@ -86,6 +95,8 @@ impl Window {
             pacer: None,
             peak_size,
             lowest_size: size,
+            max_offered_rate: 0.0,
+            max_usual_rate: 0.0,
             needed_at: now,
             recent_delays: [0; 3],
             reference: Reference {
@@ -113,6 +124,20 @@ impl Window {
             && self.size <= (EFFECTIVE_FRACTION * reference.size).max(MIN_SIZE)
     }
 
+    /// Returns the least size. Once a burst has ended, the usual queries are admitted even while its queue drains.
+    fn update_min_size(&mut self, feedback: &Feedback) -> f64 {
+        self.max_offered_rate = self.max_offered_rate.max(feedback.offered_rate);
+        self.max_usual_rate = self.max_usual_rate.max(feedback.usual_rate);
+        let offered_rate = feedback.offered_rate;
+        // A node that has become the uplink node meanwhile sees a smaller decrease.
+        let has_burst_ended = BURST_FACTOR * offered_rate < self.max_offered_rate
+            || SURGE_FACTOR * (offered_rate + 2.0 * RATE_NOISE) < self.max_offered_rate;
+        match has_burst_ended && offered_rate < self.max_usual_rate {
+            true => (self.max_usual_rate * convert_to_seconds(GATEWAY_TIMEOUT)).max(MIN_SIZE),
+            false => MIN_SIZE,
+        }
+    }
+
     pub fn adjust_size(&mut self, feedback: &Feedback, now: Micros) {
         let path_seconds = convert_to_seconds(feedback.path_time.max(UPDATE_INTERVAL));
         let headroom = 1.0 - feedback.load;
@@ -127,7 +152,7 @@ impl Window {
         } else {
             0.0
         };
-        self.size = (self.size * (1.0 + change)).max(MIN_SIZE);
+        self.size = (self.size * (1.0 + change)).max(self.update_min_size(feedback));
         self.peak_size = self.size.max(PEAK_DECAY * self.peak_size);
         self.lowest_size = self.lowest_size.min(self.size);
         if headroom < 0.0 && self.size > MIN_PEAK_GROWTH * self.lowest_size {
