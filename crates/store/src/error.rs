@@ -166,7 +166,7 @@ pub enum Unavailability {
     UnknownRevocations,
     /// The node's disk may precede a revocation. It is never sent to a peer.
     #[error(
-        "the token may have been revoked, because this node's disk may be old and it has reached no majority of the aggregators since its start; see /readyz, or use http.recovery_token"
+        "the token may have been revoked, because the store's disks may be old and this node has reached no majority of the aggregators since the store's start; see /readyz, or use http.recovery_token"
     )]
     UnreadFence,
 }

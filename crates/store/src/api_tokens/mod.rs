@@ -17,9 +17,11 @@ use self::exchange::{reconcile_tokens, wait_for_revocation};
 use self::inheritance::Inheritance;
 use self::table::{TokenChange, TokenRecord, TokenTable, hash_credential};
 use crate::error::{StoreError, Unavailability};
+use crate::fence::poll_until;
 use crate::node::Node;
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::{HistoryError, HistoryRequirement};
+use crate::recovery::rules::get_required_copy_count;
 use crate::store::Store;
 use crate::writer::commit_operation;
 
@@ -28,15 +30,16 @@ const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// See [`Store::knows_earlier_revocations`].
 fn knows_earlier_revocations(node: &Node) -> bool {
-    node.history.fence.has_been_read() || node.directory.attestor.has_verified_history()
+    let (fence, attestor) = (&node.history.fence, &node.directory.attestor);
+    let is_in_every_write = get_required_copy_count(node.group.len()) == node.group.len();
+    // Any other node can miss a revocation, and then join a generation that was started from old disks.
+    (fence.has_been_read() || attestor.has_verified_history())
+        && (is_in_every_write || !fence.is_enabled() || attestor.has_read_fence_in_generation())
 }
 
 async fn wait_for_earlier_revocations(node: Arc<Node>) -> Result<(), Unavailability> {
-    if knows_earlier_revocations(&node) {
-        return Ok(());
-    }
-    let first_read = node.history.fence.wait_for_first_read();
-    (tokio::time::timeout(node.get_request_timeout(), first_read).await)
+    let fence_read = poll_until(|| knows_earlier_revocations(&node));
+    (tokio::time::timeout(node.get_request_timeout(), fence_read).await)
         .map_err(|_| Unavailability::UnreadFence)
 }
 
@@ -53,7 +56,6 @@ impl Store {
     ) -> Result<Option<Caller>, Unavailability> {
         let node = &self.inner.node;
         let hash = hash_credential(credential);
-        let was_fence_read = node.history.fence.has_been_read();
         let (mut record, freshness) = node.api_tokens.find_record(&hash, &node.history.fence);
         let is_valid = |record: TokenRecord| record.is_valid(|| self.get_time_range());
         let is_final_rejection = match (record, credential) {
@@ -81,9 +83,11 @@ impl Store {
             (record, _) = node.api_tokens.find_record(&hash, &node.history.fence);
         }
         // This follows the refresh, because an open log has been compared with the marker.
-        if required == TokenFreshness::Current && record.is_some() && !was_fence_read {
-            self.run_on_store_thread(wait_for_earlier_revocations)
-                .await?;
+        if required == TokenFreshness::Current && record.is_some() {
+            if !knows_earlier_revocations(node) {
+                self.run_on_store_thread(wait_for_earlier_revocations)
+                    .await?;
+            }
             (record, _) = node.api_tokens.find_record(&hash, &node.history.fence);
         }
         if required > TokenFreshness::Local
@@ -105,6 +109,7 @@ impl Store {
 
     /// Returns whether this process has read the fence, or its marker shows that the disk has been intact since an earlier
     /// read. Otherwise the whole group may be on disks from before a revocation, so the leader's table does not suffice.
+    /// In a group of over three nodes, that read must also follow the last restart of the group.
     pub fn knows_earlier_revocations(&self) -> bool {
         knows_earlier_revocations(&self.inner.node)
     }

@@ -103,7 +103,7 @@ impl Fence {
     }
 }
 
-async fn poll_until(condition: impl Fn() -> bool) {
+pub(crate) async fn poll_until(condition: impl Fn() -> bool) {
     while !condition() {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -168,6 +168,10 @@ impl Store {
         if let Some(remaining) = LEASE_DURATION.checked_sub(measure_age()) {
             let lease_end_ms = &self.inner.node.history.fence.lease_end_ms;
             lease_end_ms.fetch_max(now_ms + remaining.as_millis() as u64, Ordering::AcqRel);
+            // The next process would find an earlier generation, and so wait for its own read.
+            if let Err(error) = self.inner.node.directory.attestor.record_fence_read() {
+                tracing::warn!(%error, "cannot record a read of the fence");
+            }
         }
     }
 

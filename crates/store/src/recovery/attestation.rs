@@ -7,7 +7,7 @@ use nilhaven_attestation::{AttestationError, DiskState, Marker, RecoveryWait};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::rules::Attestation;
+use super::rules::{Attestation, get_generation};
 use crate::raft_types::{LogId, RaftId, Vote};
 
 const MAX_RECORDED_RUNS: usize = 16;
@@ -20,9 +20,21 @@ struct SyncedLog {
     last_log_id: Option<LogId>,
     /// The run that last became a voter, and the latest runs since.
     runs: Vec<RaftId>,
-    /// Whether the disk had the member's witness, and has been intact since. It is last, because a
-    /// marker of release 0.3.0 continues with zeros.
+    /// Whether the disk had the member's witness, and has been intact since. A marker of release 0.3.0
+    /// has its zero padding here.
     has_verified_history: bool,
+    /// The generation of `vote` at the last read of the fence. A marker of release 0.6.0 has its zero padding here.
+    fence_read_generation: Option<u32>,
+}
+
+impl SyncedLog {
+    fn get_generation(&self) -> u32 {
+        (self.vote).map_or(0, |vote| get_generation(vote.leader_id.term))
+    }
+
+    fn has_read_fence_in_generation(&self) -> bool {
+        self.fence_read_generation == Some(self.get_generation())
+    }
 }
 
 /// The state that ends when storage is reopened.
@@ -112,6 +124,19 @@ impl Attestor {
 
     pub(crate) fn has_verified_history(&self) -> bool {
         self.marker.lock().get_summary().has_verified_history
+    }
+
+    pub(crate) fn record_fence_read(&self) -> io::Result<()> {
+        let mut marker = self.marker.lock();
+        if marker.get_summary().has_read_fence_in_generation() {
+            return Ok(());
+        }
+        marker.update(|_, synced| synced.fence_read_generation = Some(synced.get_generation()))
+    }
+
+    /// Returns whether this node has read the fence since it entered its present generation.
+    pub(crate) fn has_read_fence_in_generation(&self) -> bool {
+        (self.marker.lock().get_summary()).has_read_fence_in_generation()
     }
 
     pub(crate) fn get_attestation(&self) -> Option<Attestation> {

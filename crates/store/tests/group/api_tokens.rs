@@ -466,6 +466,36 @@ async fn older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence() {
 }
 
 #[tokio::test]
+async fn node_that_missed_a_revocation_accepts_no_token_from_siblings_on_older_disks() {
+    let mut group = Group::start(5).await;
+    let secret = create_token(&group, "operator").await;
+    let credential = to_credential(&secret);
+    group.kill_all();
+    (0..4).for_each(|node| group.save_disk(node));
+    group.start_all().await;
+    group.get_store(4).enable_fence([0; 32]);
+    group.get_store(4).record_fence_read(|| Duration::ZERO);
+    assert!(group.get_store(4).knows_earlier_revocations());
+    group.kill_node(4);
+    revoke_token(&group, "operator").await;
+    group.kill_all();
+    (0..4).for_each(|node| group.restore_disk(node));
+    group.witness.send_replace(None);
+    group.start_stopped_nodes();
+    let store = group.get_store(4);
+    store.enable_fence([0; 32]);
+    wait_until("the tokens are confirmed", || {
+        check_token(store, credential, Confirmed) == Some(true)
+    })
+    .await;
+    let caller = store.find_caller(credential, Current).await;
+    assert!(caller.is_err(), "the revoked token is accepted");
+
+    store.record_fence_read(|| Duration::ZERO);
+    assert!(store.knows_earlier_revocations());
+}
+
+#[tokio::test]
 #[should_panic(expected = "the revoked token is accepted")]
 async fn known_issue_a_replaced_node_that_still_runs_accepts_a_token_that_was_revoked_since() {
     let (replaced, replacement) = (Group::start(1).await, Group::start(1).await);
