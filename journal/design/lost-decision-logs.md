@@ -83,6 +83,7 @@ Each names two histories with the same inputs, which need different answers. Tha
 The independent tester of the answers, a model, reviewed these arguments, and found two second answers that fitted no row. [Both are fixed](../bugs/crash-forgets-last-answer.md#what-the-first-fix-left). These remain:
 
 - Lost records with *old* disks, and a sibling that was down for long, were [fixed later](../bugs/silent-sibling-answers-again.md) for IDs within the lead that the node knows.
+- A return of every machine to one snapshot, with right clocks, fitted no row either, and [is fixed](../bugs/snapshot-of-everything-answers-again.md).
 - The unchosen value is rejected for its cost, and not impossible. A sync of the answer's position before each response, at the gateway or in a sibling's memory, separates the two histories.
 - An unknown lead could be taken as 60 s. A member with one node down would then refuse for a minute after each power cut, so that was not built.
 

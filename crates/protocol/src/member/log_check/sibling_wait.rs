@@ -108,7 +108,7 @@ impl LogCheck {
         let Some(log) = self.committees.get_mut(&committee) else {
             return false;
         };
-        if std::mem::take(&mut wait.has_outdated_positions) && self.node_count > 1 {
+        if wait.has_outdated_positions {
             log.suspects.insert_timestamps(Lookup::AnyValue, &wait.ids);
         }
         if confirmations.is_none() && self.node_count > 1 && awaits_links && is_in_time {
@@ -116,9 +116,11 @@ impl LogCheck {
             return false;
         }
         self.has_urgent_change = true;
+        if confirmations.is_none() || wait.has_outdated_positions {
+            (log.clock_dated_ids).raise_end(wait.clock_dated_ids.end_ms, unix_ms);
+        }
         let Some(confirmations) = confirmations else {
             log.suspects.insert_timestamps(Lookup::AnyValue, &wait.ids);
-            (log.clock_dated_ids).raise_end(wait.clock_dated_ids.end_ms, unix_ms);
             return true;
         };
         for sibling in confirmations {

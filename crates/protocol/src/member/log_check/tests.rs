@@ -1,6 +1,6 @@
 use super::*;
 use crate::log_history::{
-    LogHistory, LogPosition, MAX_RESTARTS, Restart, RestartId, RestartSource,
+    LogHistory, LogPosition, MAX_RESTARTS, Restart, RestartAge, RestartId, RestartSource,
 };
 use crate::query::QueryKey;
 
@@ -186,6 +186,27 @@ fn new_gateway_accepts_a_run_that_is_older_than_a_full_history() {
     scenario.run_clock(NOW_S, 1);
     assert_eq!(scenario.find_lookup(NOW_S), Ok(Some(Lookup::AnyValue)));
     assert_eq!(scenario.find_lookup(NOW_S + 1), Ok(None));
+}
+
+#[test]
+fn new_gateway_suspects_no_id_if_every_restart_in_a_full_history_had_markers() {
+    let mut scenario = Scenario::start();
+    let old_run = scenario.start_run(1, 2);
+    for epoch in 3..3 + MAX_RESTARTS as u32 {
+        scenario.add_restart(epoch, [Some((epoch - 1, 10)); 3], true);
+    }
+    let mut status = create_status(999, 100, &scenario.history);
+    let create_age = |restart: &Restart| RestartAge {
+        id: restart.id,
+        age: 0,
+        has_markers: true,
+    };
+    status.restart_ages = Vec::from_iter(scenario.history.list_restarts().iter().map(create_age));
+    scenario.check = LogCheck::default();
+    assert!(scenario.check.check_status(get_address(0), &status, 3, 0));
+    assert!(scenario.check.check_status(get_address(1), &old_run, 3, 0));
+    assert!(!scenario.run_clock(NOW_S, 1));
+    assert_eq!(scenario.find_lookup(NOW_S), Ok(None));
 }
 
 #[test]
@@ -533,6 +554,35 @@ fn node_that_was_down_suspects_the_ids_of_an_absent_sibling_until_the_restart() 
     scenario.run_clock(NOW_S + 180, 1);
     assert_eq!(scenario.check_id(NOW_S + 179), Err(Rejection::Expired));
     assert_eq!(scenario.check_id(NOW_S + 181), Ok(()));
+}
+
+#[test]
+fn record_from_a_snapshot_makes_the_ids_until_the_restart_suspect() {
+    for (node_count, is_final) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut scenario = Scenario::start();
+        scenario.check.is_stopped = is_final;
+        let mut record = scenario.check.create_record(scenario.now);
+        if is_final {
+            record.mark_time_gap();
+        }
+        // The node answers an ID at NOW_S + 200, and then every machine returns to NOW_S.
+        let mut sibling = LogCheck::from_record(record.clone(), 1, 2);
+        scenario.check = LogCheck::from_record(record, 0, node_count);
+        if node_count == 2 {
+            (scenario.check).handle_sibling_logs(1, sibling.list_sibling_logs(false), 0);
+        }
+        scenario.add_restart(2, [Some((1, 10)); 3], true);
+        let status = scenario.start_run(0, 2);
+        if node_count == 2 {
+            sibling.check_status(get_address(0), &status, 3, 0);
+            sibling.observe_clock((NOW_S + 210) * 1000, DAY_S * 1000, 0);
+            (scenario.check).handle_sibling_logs(1, sibling.list_sibling_logs(false), 0);
+        }
+        scenario.run_clock(NOW_S + 210, 2);
+        let results = [200, 211].map(|offset_s| scenario.check_id(NOW_S + offset_s));
+        let expected = [Err(Rejection::Expired), Ok(())];
+        assert_eq!(results, expected, "{node_count} nodes, final: {is_final}");
+    }
 }
 
 #[test]
