@@ -1,9 +1,9 @@
 # What an exact expiry under a cover must cost
 
 **Problem.** A covered member's report [counts until the next midnight](../bugs/expiry-during-cover.md), or after 71 hours until the member returns. Two prototypes were not kept:
-[prefix tables](levels-by-day.md#exact-times-under-a-cover) and [switches](expiry-switches.md). This entry looks for a design that is exact for the whole life of a cover. **All of it is on paper, and nobody else has checked it.**
+[prefix tables](levels-by-day.md#exact-times-under-a-cover) and [switches](expiry-switches.md). This entry looks for a design that is exact for the whole life of a cover. **All of it is on paper.** [A review](#review) has corrected its result.
 
-**Result.** An exact design exists, so the bug stays open. None is cheap: the tables grow by at least a third, and the answers for an absent member triple.
+**Result.** An exact design exists, so the bug stays open. No cheap one is known: a cell needs 16.1 bits for four days, and the best exact design makes the answers for an absent member 11 times as large.
 
 ## A lower bound on the tables
 
@@ -30,7 +30,7 @@ Step 2 can be relaxed: a separate table for a fixed 4% of the capacity holds twi
 | The table holder reads a switching time in the clear, which is random on a miss | Real times cluster, as at a local midnight, so it would recognize hits (P3). |
 | A third party rebuilds a table of the coming expiries every 5 s, and shares it afresh | It needs no larger cells. But that party must not collude with a holder, learns the rate of expiry, and sends the largest owner's 6.6 million entries of 3 bits, or 4.5 Mbit/s, to each node during an outage. It is a new role with its own failover. |
 | A distributed comparison function for each expiring token | Answers keep their size. But both kinds of holder need about 280 bytes for each such token, and every cell a seed of 128 bits. |
-| **Compare a shared time in the words** | The cheapest exact one. See below. |
+| **Compare a shared time in the words** | The cheapest one that is exact, with four thresholds. See below. |
 
 ## Comparing in the words
 
@@ -48,3 +48,12 @@ It is still not exact for a token's second fall, for an amendment that moves T w
 
 **Why it was not built.** It changes the cells, the words, the store's timelines and three formats, and needs a new privacy argument. Each owner would pay 42% more memory and relay bandwidth at all times,
 for a flag that lasts too long during an outage, in a verdict that says `may_include_expired`.
+
+## Review
+
+The independent tester of lost logs, a model, reviewed this entry.
+
+- The bound of 16.1 bits holds.
+- The first version concluded that the tables grow by "at least a third". That is unproven, and so are the 34% and 47% above: the time replaces most of the 12 column bits, which leaves about 55 bits, or 15% more.
+- It also said that answers "triple". That describes the design with one fall, which is inexact. The exact one takes 11 times the bytes.
+- The reviewer found no cheap exact design that keeps the cover.
