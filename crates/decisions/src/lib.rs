@@ -30,6 +30,7 @@ use nilhaven_protocol::decision_store::{
 };
 use nilhaven_protocol::log_history::LogPosition;
 use nilhaven_protocol::query::QueryKey;
+use nilhaven_protocol::time::Micros;
 use nilhaven_protocol::value::{Accepted, Proposal};
 use parking_lot::{Condvar, Mutex};
 
@@ -95,6 +96,7 @@ pub struct DiskStore {
     vote_count: u64,
     metadata: LogMetadata,
     evidence: DiskEvidence,
+    saved_ages: Vec<(u64, Micros)>,
     undamaged_position: Option<LogPosition>,
     next_offset: u64,
     last_sequence: Sequence,
@@ -150,6 +152,7 @@ impl DiskStore {
                 confirmed_epoch: marker.get_summary().confirmed_epoch,
             }
         };
+        let saved_ages = log.marker.lock().get_summary().list_ages();
         let (marks, vote_count) = (loaded.summary.marks, loaded.summary.vote_count);
         let writer = Writer::new(
             Arc::clone(&log),
@@ -172,6 +175,7 @@ impl DiskStore {
             vote_count,
             metadata: loaded.metadata,
             evidence,
+            saved_ages,
             undamaged_position,
             next_offset: loaded.next_offset,
             last_sequence: 0,
@@ -371,6 +375,14 @@ impl DecisionStore for DiskStore {
             (*state, synced.manifest_version) = (evidence.state, evidence.manifest_version);
             synced.confirmed_epoch = evidence.confirmed_epoch;
         })
+    }
+
+    fn get_saved_ages(&self) -> &[(u64, Micros)] {
+        &self.saved_ages
+    }
+
+    fn write_ages(&mut self, ages: &[(u64, Micros)]) -> io::Result<()> {
+        (self.log.marker.lock()).update(|_, synced| synced.set_ages(ages))
     }
 
     fn get_bucket_digests(&self) -> Vec<BucketDigest> {

@@ -6,6 +6,8 @@ use nilhaven_attestation::{DiskState, Marker};
 use nilhaven_protocol::decision_store::Marks;
 use nilhaven_protocol::log_history::LogPosition;
 use nilhaven_protocol::message::RecoveryEpochs;
+use nilhaven_protocol::time::Micros;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::format::Record;
@@ -34,9 +36,32 @@ pub(crate) struct SyncedLog {
     pub expired_digest: u64,
     /// The `end_offset` from before the log was used without this marker, until the log is verified.
     pub former_end_offset: u64,
+    /// Each key of `DecisionStore::write_ages`, and the boot time in microseconds at which its age was 0.
+    pub age_origins: Vec<(u64, i64)>,
+}
+
+fn read_boot_time() -> i64 {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec * 1_000_000 + time.tv_nsec / 1_000
 }
 
 impl SyncedLog {
+    pub fn list_ages(&self) -> Vec<(u64, Micros)> {
+        let now = read_boot_time();
+        let compute_age = |origin| Micros::try_from(now.saturating_sub(origin)).unwrap_or(0);
+        Vec::from_iter(
+            self.age_origins
+                .iter()
+                .map(|&(key, origin)| (key, compute_age(origin))),
+        )
+    }
+
+    pub fn set_ages(&mut self, ages: &[(u64, Micros)]) {
+        let now = read_boot_time();
+        let origins = (ages.iter()).map(|&(key, age)| (key, now.saturating_sub_unsigned(age)));
+        self.age_origins = origins.collect();
+    }
+
     /// Keeps what holds even if segments have since expired on another machine.
     pub fn keep_lower_bounds(&mut self) {
         *self = Self {

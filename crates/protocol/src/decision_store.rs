@@ -10,6 +10,7 @@ use crate::fence::FenceTable;
 use crate::log_history::{LogHistory, LogPosition, RestartId};
 use crate::message::RecoveryEpochs;
 use crate::query::QueryKey;
+use crate::time::Micros;
 use crate::value::{Accepted, Ballot, Proposal};
 
 /// Numbers the writes since the store was opened, from 1.
@@ -63,6 +64,9 @@ pub struct DiskEvidence {
     /// See [`crate::message::SourceState::confirmed_epoch`]. Releases up to 0.6.0 do not record it.
     pub confirmed_epoch: Option<u32>,
 }
+
+/// The most entries for [`DecisionStore::write_ages`].
+pub const MAX_SAVED_AGES: usize = 12;
 
 /// A summary of the registers in one time bucket, by which two acceptors find their differences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +160,17 @@ pub trait DecisionStore {
 
     /// Replaces the evidence before it returns.
     fn write_evidence(&mut self, _evidence: DiskEvidence) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns the entries of the last [`Self::write_ages`] since the machine booted, with the ages that they had
+    /// when the store was opened. By default there are none.
+    fn get_saved_ages(&self) -> &[(u64, Micros)] {
+        &[]
+    }
+
+    /// Replaces the keys and ages that are kept with the evidence. `ages` has at most [`MAX_SAVED_AGES`] entries.
+    fn write_ages(&mut self, _ages: &[(u64, Micros)]) -> io::Result<()> {
         Ok(())
     }
 

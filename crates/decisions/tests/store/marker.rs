@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use nilhaven_attestation::Marker;
 use nilhaven_decisions::format::HEADER_BYTES;
-use nilhaven_protocol::decision_store::{DecisionStore, DiskEvidence, DiskState, Marks};
+use nilhaven_protocol::decision_store::{
+    DecisionStore, DiskEvidence, DiskState, MAX_SAVED_AGES, Marks,
+};
 use nilhaven_protocol::message::RecoveryEpochs;
 use tempfile::{TempDir, tempdir};
 
@@ -318,4 +320,24 @@ fn marker_of_release_0_6_0_supplies_the_recovery_epochs_while_it_is_intact() {
         let expected = (state == DiskState::Intact).then_some([0, 1, 1, 0, 0, 0, 0, 0, 0]);
         assert_eq!(store.get_metadata().recovery_epochs, expected);
     }
+}
+
+#[test]
+fn saved_ages_grow_while_the_store_is_closed_and_end_with_the_marker() {
+    const AGE: u64 = 1 << 60;
+    let mut machine = Machine::create();
+    let ages = [(u64::MAX, AGE); MAX_SAVED_AGES];
+    let started_at = std::time::Instant::now();
+    machine.open_store().store.write_ages(&ages).unwrap();
+    let saved_ages = machine.open_store().store.get_saved_ages().to_vec();
+    let max_age = AGE + started_at.elapsed().as_micros() as u64 + 1;
+    assert_eq!(saved_ages.len(), MAX_SAVED_AGES);
+    for (key, age) in saved_ages {
+        assert!(
+            key == u64::MAX && age > AGE && age <= max_age,
+            "{key}: {age}"
+        );
+    }
+    machine.runtime = tempdir().unwrap();
+    assert_eq!(machine.open_store().store.get_saved_ages(), []);
 }

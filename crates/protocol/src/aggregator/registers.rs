@@ -97,6 +97,12 @@ impl<S: DecisionStore> Registers<S> {
         Ok(())
     }
 
+    /// Keeps the ages of the restarts for the next process on this machine.
+    pub fn save_restart_ages(&mut self, now: Micros) -> io::Result<()> {
+        let ages = (self.restart_ages).list_saved_ages(&self.store.get_metadata(), now);
+        self.store.write_ages(&ages)
+    }
+
     /// Rejects every ballot of an epoch below `epoch` from now on.
     pub fn fence(&mut self, epoch: u32) {
         self.floor = self.floor.max(Ballot {
