@@ -87,6 +87,25 @@ fn the_uplink_node_is_the_lowest_one_that_waits_about_as_little_as_any() {
 }
 
 #[test]
+fn a_node_with_slower_links_to_a_quorum_is_not_the_uplink_node() {
+    for contention_percent in [0, 90] {
+        for (excess_ms, expected) in [(1, Some(UPLINK)), (30, None)] {
+            let mut siblings = create_siblings(contention_percent);
+            exchange_statuses(&mut siblings, [0; 3], 0);
+            let status = SiblingStatus {
+                sent_at: 1,
+                clock_difference: Some(0),
+                quorum_round_trip: Some((ROUND_TRIP + excess_ms * MILLISECOND) as u32),
+                is_saturated: siblings.local_speed.is_saturated,
+                input_wait: 0,
+            };
+            siblings.handle_status(UPLINK, &status, 1);
+            assert_eq!(siblings.select_uplink(1), expected, "{excess_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn a_node_that_is_slow_at_times_gets_its_role_back_only_after_the_hold_down_time() {
     let mut siblings = create_siblings(0);
     for index in 0..40 {
