@@ -38,6 +38,7 @@ An export of an amended report now has the checksum, like a plaintext backup.
 **Limits.**
 
 - Amendments and purges of 0.6.0 have neither fact in their backups. The earlier rules decide among such files.
+- Where the checksums cannot decide, a first revision yields only to an amendment that extends it: [after a rebuild](../bugs/rebuild-from-source-file-gives-false-conflict.md), and [for an amendment of 0.6.0](../bugs/amendment-without-provenance-overwrites-reused-id.md).
 - A report that was restored from such a backup and amended again has the checksum of a later revision. The store marks that as assumed, and decides no conflict by it. Release 0.6.0 made no such mark,
   so its rows can give a false conflict, which keeps the member's report.
 - Two reports whose first revisions differ only in their levels count as one.

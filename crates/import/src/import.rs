@@ -30,6 +30,8 @@ use crate::{
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the memory of a batch whose rows are long.
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// For each batch. At a current store, each such write takes about a second, which concurrent ones share.
+const MAX_CONCURRENT_SUSPENSIONS: usize = 32;
 const SUMMARY_REJECTION_COUNT: usize = 5;
 const CONFLICT_CAUSE: &str = "report_id: a report with this ID and other content is already saved";
 const SUSPENSION_CAUSE: &str = "report_suspensions: no node can decrypt it, because it is damaged or of another member; empty the cell to flag the suspended identifiers again";
@@ -228,12 +230,20 @@ async fn process_batch(
     reconcile_reports(uploader, &batch.groups, &mut rows).await?;
     let mut provenances = vec![Provenance::default(); rows.len()];
     if uploader.is_restore {
-        for ((group, row), provenance) in batch.groups.iter().zip(&mut rows).zip(&mut provenances) {
-            if row.is_ok() {
-                match restore_details(&uploader.client, group).await? {
-                    Ok(restored) => *provenance = restored,
-                    Err(rejections) => *row = Err(rejections),
-                }
+        let valid_indexes = Vec::from_iter((0..rows.len()).filter(|&index| rows[index].is_ok()));
+        let groups = &batch.groups;
+        let mut results = futures::stream::iter(valid_indexes)
+            .map(|index| async move {
+                (
+                    index,
+                    restore_details(&uploader.client, &groups[index]).await,
+                )
+            })
+            .buffer_unordered(MAX_CONCURRENT_SUSPENSIONS);
+        while let Some((index, result)) = results.next().await {
+            match result? {
+                Ok(restored) => provenances[index] = restored,
+                Err(rejections) => rows[index] = Err(rejections),
             }
         }
     }

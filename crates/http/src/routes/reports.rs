@@ -114,10 +114,8 @@ impl<B: MemberBackend> ReportRoutes<B> {
             caller.check_restore_access(&*self.backend).await?;
         }
         let may_replace = |report: &ReportRequest| report.revision != FIRST_REVISION;
-        if batch.restore
-            && !caller.scopes.permits(Scope::Report)
-            && batch.reports.iter().any(may_replace)
-        {
+        let has_report_scope = caller.scopes.permits(Scope::Report);
+        if batch.restore && !has_report_scope && batch.reports.iter().any(may_replace) {
             let detail = "restoring an amended report needs a token with the scope `report`";
             return Err(Rejection::new(ProblemCode::Forbidden, detail));
         }
@@ -134,12 +132,14 @@ impl<B: MemberBackend> ReportRoutes<B> {
             let cause = "expected one for each report, and only with `restore`";
             return Err(FieldError::new("token_proofs", cause).into());
         }
-        let restored_proofs = batch.restore.then_some((token_proofs, batch.partial));
-        let reports = self.validate_batch(batch).await?;
-        let action = match restored_proofs.is_some() {
+        // A restored first revision can replace a purge, so without the scope `report` it is a plain save.
+        let restored_proofs =
+            (batch.restore && has_report_scope).then_some((token_proofs, batch.partial));
+        let action = match batch.restore {
             true => AuditAction::Restore,
             false => AuditAction::Save,
         };
+        let reports = self.validate_batch(batch).await?;
         let entry = caller
             .audit(action)
             .with_reports(reports.iter().map(|report| &report.report_id));

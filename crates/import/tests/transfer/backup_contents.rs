@@ -37,6 +37,10 @@ async fn restore_disputes(
     State(member): State<SharedMember>,
     Json(page): Json<EncryptedDisputes>,
 ) -> Json<DisputeRestoreReceipt> {
+    let barrier = member.lock().dispute_barrier.clone();
+    if let Some(barrier) = barrier {
+        barrier.wait().await;
+    }
     let mut member = member.lock();
     let (restored, report_count) = (member.key_byte == 0, member.reports.len());
     if restored {

@@ -53,6 +53,8 @@ struct Member {
     forbids_reads: bool,
     is_behind: bool,
     is_restore_unfinished: bool,
+    /// Each restore of disputes waits at it.
+    dispute_barrier: Option<Arc<tokio::sync::Barrier>>,
     /// The bytes of the fingerprint key.
     key_byte: u8,
     service_levels: Vec<nilhaven_api::ServiceLevel>,

@@ -202,6 +202,27 @@ async fn a_rebuild_takes_an_exported_report_that_is_invalid_today() {
 }
 
 #[tokio::test]
+async fn a_rebuild_restores_suspensions_concurrently() {
+    let (client, member) = start_member().await;
+    member.lock().dispute_barrier = Some(Arc::new(tokio::sync::Barrier::new(8)));
+    let directory = TempDir::new().unwrap();
+    let job = ImportJob {
+        is_rebuild: true,
+        ..ImportJob::new(&directory.path().join("input.csv"), "m00".to_owned())
+    };
+    let header = "report_id,type,value,category,confirmed_at,report_suspensions\n";
+    let rows = String::from_iter((0..8).map(|index| {
+        format!("r{index},device,mule-{index},other,2026-01-01T00:00:00Z,key:page{index}\n")
+    }));
+    fs::write(&job.input_path, format!("{header}{rows}")).unwrap();
+    tokio::time::timeout(std::time::Duration::from_secs(30), run_job(&client, &job))
+        .await
+        .expect("the import awaits each suspension before it sends the next")
+        .unwrap();
+    assert_eq!(member.lock().reports.len(), 8);
+}
+
+#[tokio::test]
 async fn only_a_rebuild_saves_the_revisions_of_an_export() {
     let (client, member) = start_member().await;
     let report = ReportRequest {

@@ -621,3 +621,53 @@ fn verdicts_omit_a_current_member_from_its_first_restored_report_until_the_resto
         cluster.wait_for_coverage(NODES[0]);
     }
 }
+
+#[test]
+fn restore_with_a_submit_token_does_not_revive_a_purged_report() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let send_request = |path, body: Value| {
+        (cluster.send_until_available(NODES[0], "POST", path, &body.to_string())).json
+    };
+    let mut report = build_report("case-1", &["mule"]);
+    report["expires_at"] = "2026-01-02T00:00:00Z".into();
+    send_request("/v1/reports", report);
+    wait_until("the purge", || {
+        let purge = serde_json::json!({"expired_before": jiff::Timestamp::now()});
+        let receipt = send_request("/v1/report-purges", purge);
+        (receipt["purged"] == 1).then_some(()).ok_or(receipt)
+    });
+    let request = serde_json::json!({"name": "feed", "scopes": ["submit"]});
+    let token = send_request("/v1/tokens", request)["token"].take();
+    let directory = TestDirectory::create();
+    let path = directory.join("reports.csv").display().to_string();
+    let rows = "report_id,type,value,category,confirmed_at\ncase-1,device,mule,other,2026-01-01T00:00:00Z\n";
+    fs::write(&path, rows).unwrap();
+    let get_report = || cluster.send_until_available(NODES[0], "GET", "/v1/reports/case-1", "");
+
+    let token = token.as_str().unwrap();
+    run_command(&cluster, &["import", "--rebuild", &path, "--token", token]).unwrap();
+    assert_eq!(get_report().json["code"], "report_retracted");
+    run_command(&cluster, &["import", "--rebuild", &path]).unwrap();
+    assert_eq!(get_report().json["state"], "live");
+}
+
+/// See journal/bugs/restore-ends-omission-of-another.md.
+#[test]
+#[should_panic(expected = "the restore of another backup has ended the omission")]
+fn known_issue_restore_ends_the_omission_of_an_interrupted_restore() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let directory = TestDirectory::create();
+    let backup = directory.join("backup").display().to_string();
+    cluster.save_report(NODES[0], "case-0", &["earlier-mule"]);
+    run_command(&cluster, &["backup", &backup]).unwrap();
+    let report = build_report("case-1", &["mule"]);
+    let batch = serde_json::json!({"reports": [report], "restore": true, "partial": true});
+    cluster.send_until_available(NODES[0], "POST", "/v1/reports/batch", &batch.to_string());
+    let is_unfinished = || get_store_status(&cluster, NODES[0])["restore_unfinished"] == true;
+    assert!(is_unfinished());
+    run_command(&cluster, &["restore", &backup]).unwrap();
+    assert!(
+        is_unfinished(),
+        "the restore of another backup has ended the omission"
+    );
+}

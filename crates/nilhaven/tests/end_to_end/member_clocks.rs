@@ -156,10 +156,6 @@ fn clock_that_is_behind_neither_revives_reports_nor_stops_expiry_and_decay() {
 
 /// Saves the reports `expires-tomorrow` and `expired`, and returns the body of a purge of both.
 fn save_expiring_reports(cluster: &TestCluster) -> String {
-    // That purge names a future time. No clock is wrong yet.
-    for node in &cluster.file.members[2].nodes {
-        cluster.send_until_available(&node.name, "POST", "/v1/time-confirmations", "{}");
-    }
     save_dated_report(cluster, "expires-tomorrow", "expires_at", DAY);
     save_dated_report(cluster, "expired", "expires_at", -DAY);
     wait_for_report_state(cluster, "expired", "expired");
@@ -173,11 +169,15 @@ fn wait_for_report_state(cluster: &TestCluster, report_id: &str, expected: &str)
     });
 }
 
-/// Checks that expiry and purges follow the real time, in which only `expired` has expired.
-fn assert_real_time_applies(cluster: &TestCluster, purge: &str) {
+/// Checks that expiry follows the real time, in which `expires-tomorrow` is live.
+fn assert_expiry_follows_real_time(cluster: &TestCluster) {
     save_dated_report(cluster, "expires-soon", "expires_at", DAY / 86_400);
     wait_for_report_state(cluster, "expires-soon", "expired");
     assert_eq!(get_report_state(cluster, "expires-tomorrow"), "live");
+}
+
+/// Checks that `purge` erases `expired`, and not `expires-tomorrow`.
+fn assert_purge_follows_real_time(cluster: &TestCluster, purge: &str) {
     let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", purge);
     assert_eq!(response.json["next_after"], Value::Null, "{response:?}");
     let response = cluster.send_until_available(NODE, "GET", "/v1/reports/expired", "");
@@ -201,7 +201,8 @@ fn aggregators_that_all_jump_ahead_neither_hide_nor_purge_a_report() {
     assert_eq!(get_report_state(&cluster, "expires-tomorrow"), "live");
 
     restart_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
-    assert_real_time_applies(&cluster, &purge);
+    assert_expiry_follows_real_time(&cluster);
+    assert_purge_follows_real_time(&cluster, &purge);
 }
 
 #[test]
@@ -222,7 +223,8 @@ fn nodes_that_start_while_every_clock_is_ahead_neither_hide_nor_purge_a_report()
     }
     std::thread::sleep(OBSERVATION_TIME / 2);
     start_with_clock_error(&cluster, "m02-2", DAY * 2);
-    assert_real_time_applies(&cluster, &purge);
+    assert_expiry_follows_real_time(&cluster);
+    assert_purge_follows_real_time(&cluster, &purge);
     let status = cluster.send(NODE, "GET", "/v1/status", "").json;
     let fault = status["store"]["clock_error"].as_str().unwrap();
     assert!(fault.contains("nilhaven confirm-time"), "{fault}");
@@ -298,8 +300,11 @@ fn outage_with_a_reboot_needs_no_confirmation_while_the_aggregators_run() {
     let purge = save_expiring_reports(&cluster);
     simulate_reboot(&cluster, DAY * 2);
     start_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
-    assert_real_time_applies(&cluster, &purge);
+    assert_expiry_follows_real_time(&cluster);
     wait_for_score_sum(&cluster, "expires-tomorrow", 1);
+    // Only the purge needs it, because it names a time ahead of every clock.
+    confirm_time(&cluster);
+    assert_purge_follows_real_time(&cluster, &purge);
 }
 
 #[test]
@@ -357,7 +362,10 @@ fn outage_with_a_reboot_needs_no_confirmation_while_the_other_members_run() {
     }
     start_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
     wait_for_score_sum(&cluster, "expires-tomorrow", 1);
-    assert_real_time_applies(&cluster, &purge);
+    assert_expiry_follows_real_time(&cluster);
+    // Only the purge needs it, because it names a time ahead of every clock.
+    confirm_time(&cluster);
+    assert_purge_follows_real_time(&cluster, &purge);
 }
 
 #[test]

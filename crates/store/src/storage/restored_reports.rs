@@ -4,7 +4,7 @@
 
 use std::io;
 
-use nilhaven_api::{FIRST_REVISION, Provenance};
+use nilhaven_api::{FIRST_REVISION, Provenance, ValidReport};
 use serde::{Deserialize, Serialize};
 
 use super::amendment::ChecksumRow;
@@ -93,8 +93,15 @@ impl Transaction<'_> {
         (restored, provenance): (&StoredReport, Provenance),
     ) -> io::Result<bool> {
         let (saved_revision, revision) = (saved.content.revision, restored.content.revision);
-        if revision == FIRST_REVISION || saved.has_same_content(restored) {
+        if revision == FIRST_REVISION {
             return Ok(false);
+        }
+        let is_order_reversed = saved_revision > FIRST_REVISION
+            && saved_history != provenance.history
+            && revision.cmp(&saved_revision) == saved_history.cmp(&provenance.history);
+        if saved.has_same_content(restored) {
+            // That comparison ignores the levels of different revisions.
+            return Ok(is_order_reversed && saved.content.level != restored.content.level);
         }
         let saved_provenance = Provenance {
             original_checksum: (self.read_checksum(&saved.content.report_id)?)
@@ -102,10 +109,22 @@ impl Transaction<'_> {
             history: saved_history,
         };
         let saved_origin = saved_provenance.get_origin(&saved.content);
-        let is_order_reversed = saved_revision > FIRST_REVISION
-            && saved_history != provenance.history
-            && revision.cmp(&saved_revision) == saved_history.cmp(&provenance.history);
-        Ok(is_order_reversed
-            || saved_origin.matches(&provenance.get_origin(&restored.content)) == Some(false))
+        let is_first = saved_revision == FIRST_REVISION;
+        let is_extension = || extends_report(&restored.content, &saved.content);
+        let is_other_report = match saved_origin.matches(&provenance.get_origin(&restored.content))
+        {
+            Some(true) => false,
+            // A rebuild from a source file saves any revision's content as the first one of history 0.
+            Some(false) => !(is_first && saved_history == 0 && is_extension()),
+            // Release 0.6.0 has amended `restored`, and a client has saved the ID after a loss.
+            None => is_first && saved_history > provenance.history && !is_extension(),
+        };
+        Ok(is_order_reversed || is_other_report)
     }
+}
+
+/// Returns whether `amended` has the category and the confirmation time of `saved`, and flags all its identifiers.
+fn extends_report(amended: &ValidReport, saved: &ValidReport) -> bool {
+    (amended.category, amended.confirmed_at_ms) == (saved.category, saved.confirmed_at_ms)
+        && (amended.list_current_forms()).is_superset(&saved.list_current_forms())
 }

@@ -185,3 +185,59 @@ async fn report_from_a_backup_without_provenance_conflicts_with_no_later_backup(
         );
     }
 }
+
+#[tokio::test]
+async fn restore_keeps_a_level_that_was_changed_after_the_loss() {
+    let create_changed_member = async |history, revision, level| {
+        let mut machine = create_member(history, &[(1, 10)]).await;
+        let mut report = create_revision(revision, 10);
+        report.content.level = Some(level);
+        machine.apply_operation(Operation::Amend(report));
+        machine
+    };
+    let source = create_changed_member(0, 3, 1).await;
+    for (history, level, expected_outcome, expected_level) in [
+        (1, 4, SaveOutcome::Conflict, 4),
+        (1, 1, SaveOutcome::Amended, 1),
+        (0, 4, SaveOutcome::Amended, 1),
+    ] {
+        let mut member = create_changed_member(history, 2, level).await;
+        let outcome = member.apply_operation(back_up(&source));
+        assert_eq!(outcome, Outcome::Save(expected_outcome));
+        let report = member.list_records().remove(0).report.unwrap();
+        assert_eq!(report.content.level, Some(expected_level));
+    }
+}
+
+fn create_flagging_revision(revision: u64, identifiers: &[u8]) -> StoredReport {
+    let mut report = create_report("a", identifiers);
+    report.content.revision = revision;
+    report
+}
+
+#[tokio::test]
+async fn amendment_without_provenance_does_not_replace_a_report_that_reused_its_id() {
+    for (identifiers, expected) in [(&[3], SaveOutcome::Conflict), (&[1], SaveOutcome::Amended)] {
+        let mut member = create_member(1, &[]).await;
+        member.apply_operation(Operation::Save(create_flagging_revision(1, identifiers)));
+        let restore = Operation::Restore(create_flagging_revision(2, &[1, 2]).into());
+        assert_eq!(member.apply_operation(restore), Outcome::Save(expected));
+    }
+}
+
+#[tokio::test]
+async fn later_revision_replaces_a_row_that_a_rebuild_took_from_a_source_file() {
+    let mut source = create_member(0, &[]).await;
+    source.apply_operation(Operation::Save(create_flagging_revision(1, &[1])));
+    source.apply_operation(Operation::Amend(create_flagging_revision(3, &[1, 2, 3])));
+    for (identifiers, expected) in [
+        (&[1, 2], SaveOutcome::Amended),
+        (&[1, 4], SaveOutcome::Conflict),
+    ] {
+        let mut member = create_member(1, &[]).await;
+        let row = create_flagging_revision(1, identifiers);
+        member.apply_operation(Operation::Restore(row.into()));
+        let outcome = member.apply_operation(back_up(&source));
+        assert_eq!(outcome, Outcome::Save(expected));
+    }
+}
