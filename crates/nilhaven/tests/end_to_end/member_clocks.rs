@@ -185,6 +185,22 @@ fn assert_purge_follows_real_time(cluster: &TestCluster, purge: &str) {
     assert_eq!(get_report_state(cluster, "expires-tomorrow"), "live");
 }
 
+/// Without a confirmation, `purge` must be refused, and one up to the present must erase only `expired`.
+fn assert_future_purge_is_safe(cluster: &TestCluster, purge: &str, is_confirmed: bool) {
+    if is_confirmed {
+        return assert_purge_follows_real_time(cluster, purge);
+    }
+    wait_until("a refusal that asks for a confirmation", || {
+        let response = cluster.send(NODE, "POST", "/v1/report-purges", purge);
+        assert_eq!(response.status, 503, "{response:?}");
+        (response.text.contains("confirm-time"))
+            .then_some(())
+            .ok_or(response)
+    });
+    let purge = json!({"expired_before": Timestamp::now()}).to_string();
+    assert_purge_follows_real_time(cluster, &purge);
+}
+
 fn get_clock_path(cluster: &TestCluster, name: &str) -> PathBuf {
     let config_path = &cluster.file.find_node(name).unwrap().config;
     config_path.with_file_name("manifests/clock.json")
@@ -192,7 +208,24 @@ fn get_clock_path(cluster: &TestCluster, name: &str) -> PathBuf {
 
 #[test]
 fn aggregators_that_all_jump_ahead_neither_hide_nor_purge_a_report() {
+    check_jump_of_all_aggregators(false);
+}
+
+#[test]
+fn aggregators_that_all_jump_ahead_neither_hide_nor_purge_a_report_after_a_confirmation() {
+    check_jump_of_all_aggregators(true);
+}
+
+fn check_jump_of_all_aggregators(is_confirmed: bool) {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    // A confirmation after the jump would adopt the wrong time.
+    for node in cluster.file.members[2]
+        .nodes
+        .iter()
+        .filter(|_| is_confirmed)
+    {
+        cluster.send_until_available(&node.name, "POST", "/v1/time-confirmations", "{}");
+    }
     let purge = save_expiring_reports(&cluster);
     for name in AGGREGATORS {
         restart_with_clock_error(&cluster, name, DAY * 2);
@@ -202,12 +235,30 @@ fn aggregators_that_all_jump_ahead_neither_hide_nor_purge_a_report() {
 
     restart_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
     assert_expiry_follows_real_time(&cluster);
-    assert_purge_follows_real_time(&cluster, &purge);
+    assert_future_purge_is_safe(&cluster, &purge, is_confirmed);
 }
 
 #[test]
 fn nodes_that_start_while_every_clock_is_ahead_neither_hide_nor_purge_a_report() {
+    check_start_while_every_clock_is_ahead(false);
+}
+
+#[test]
+fn nodes_that_start_while_every_clock_is_ahead_neither_hide_nor_purge_a_report_after_a_confirmation()
+ {
+    check_start_while_every_clock_is_ahead(true);
+}
+
+fn check_start_while_every_clock_is_ahead(is_confirmed: bool) {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 3);
+    // A confirmation after the jump would adopt the wrong time.
+    for node in cluster.file.members[2]
+        .nodes
+        .iter()
+        .filter(|_| is_confirmed)
+    {
+        cluster.send_until_available(&node.name, "POST", "/v1/time-confirmations", "{}");
+    }
     let purge = save_expiring_reports(&cluster);
     cluster.kill_member("m02");
     // Two nodes are replaced, so only the third has observed the time.
@@ -224,7 +275,7 @@ fn nodes_that_start_while_every_clock_is_ahead_neither_hide_nor_purge_a_report()
     std::thread::sleep(OBSERVATION_TIME / 2);
     start_with_clock_error(&cluster, "m02-2", DAY * 2);
     assert_expiry_follows_real_time(&cluster);
-    assert_purge_follows_real_time(&cluster, &purge);
+    assert_future_purge_is_safe(&cluster, &purge, is_confirmed);
     let status = cluster.send(NODE, "GET", "/v1/status", "").json;
     let fault = status["store"]["clock_error"].as_str().unwrap();
     assert!(fault.contains("nilhaven confirm-time"), "{fault}");
