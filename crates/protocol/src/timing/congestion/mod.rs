@@ -43,10 +43,10 @@ const SCARCITY_TIME: Micros = SECOND;
 const SURGE_FACTOR: f64 = 1.5;
 /// The queries per second by which it may exceed that by chance.
 const RATE_NOISE: f64 = 60.0;
-/// The multiple of the admitted rate that a new window holds. It refuses nothing if the delay soon passes.
-const INITIAL_FRACTION: f64 = 1.1;
+/// The part of the admitted rate that a new window holds. Timely queries end sooner, so it refuses few at first.
+const INITIAL_FRACTION: f64 = 0.9;
 /// The same if most queries would time out.
-const FATAL_FRACTION: f64 = 0.4;
+const FATAL_FRACTION: f64 = 0.3;
 /// The same on saturated cores, if some do.
 const COLLAPSE_FRACTION: f64 = 0.8;
 /// The fraction of a surge's queries that must time out to show a queue that the first two hops do not pass.
@@ -54,7 +54,7 @@ const HIDDEN_QUEUE_TIMEOUT_FRACTION: f64 = 0.8;
 /// The load of such a queue.
 const HIDDEN_QUEUE_LOAD: f64 = 2.0;
 /// The fraction of forwarded queries that an overloaded uplink node refuses.
-const UPLINK_REFUSAL_FRACTION: f64 = 0.05;
+const UPLINK_REFUSAL_FRACTION: f64 = 0.02;
 /// The load in that state: the window exists and does not grow, but that node's does the limiting.
 const UPLINK_REFUSAL_LOAD: f64 = 1.01;
 /// The fraction of live queries that may time out without being evidence of an overload.

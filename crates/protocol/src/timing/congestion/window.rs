@@ -15,7 +15,7 @@ const MIN_DRAINED_DELAY: Micros = 5 * MILLISECOND;
 /// The fraction by which an update shrinks the window for each unit of load above 1.
 const SHRINKAGE_GAIN: f64 = 0.02;
 /// The largest such fraction.
-const MAX_SHRINKAGE: f64 = 0.25;
+const MAX_SHRINKAGE: f64 = 0.15;
 /// The queries that an update adds below a load of 1. Small windows thus catch up with large ones.
 const ADDITIVE_GROWTH: f64 = 0.05;
 /// The fraction of its recent peak to which a window returns quickly. It shrinks too far while a long queue drains.
@@ -23,7 +23,7 @@ const RECOVERY_FRACTION: f64 = 0.8;
 /// The fraction by which an update grows the window for each fraction of that size that it lacks.
 const RECOVERY_GAIN: f64 = 0.25;
 /// The factor by which a window must have grown for a new queue to mark its peak.
-const MIN_PEAK_GROWTH: f64 = 1.3;
+const MIN_PEAK_GROWTH: f64 = 8.0;
 /// The factor by which the offered rate falls when a burst ends, and not by chance.
 const BURST_FACTOR: f64 = 3.0;
 /// The fraction of the peak that an update keeps. That halves it in 1.7 s.
