@@ -39,6 +39,7 @@ The *load* is the queue delay over 8 ms, times the fraction of slow queries over
 | 130%, and 40% | 0.15% refusals, but 0.2% late in one run with retries |
 | 110%, 40% as soon as no spare time is left, and a first recovery towards the whole rate | 0.2% refusals; 88% of the best rate in an overload's third second, and 0.1% late with retries |
 | **90% and 30%, shrinking by at most 15%, and a peak that survives the first drain** | 93% with retries, and 0.035 to 0.095% late. These were chosen on the test's own four seeds, so other seeds can miss its limits. |
+| a margin of 16 ms in a flood | 0.014% late instead of up to 0.11%; 77% of the best rate if it lasts, so it ends once a window works |
 | twice the margin while most queries time out | as many late answers, and as little as half of the rate: the margin causes timeouts itself |
 | only the minimum of 80 to 160 ms | A flood showed 200 ms late. The minimum of 20 to 40 ms now counts beyond 25 ms. |
 | no signal from the gateway's own steps | 3 to 7% late at one gateway with eight times its capacity; none with it, and with refusals outside a step's limit of 256 |

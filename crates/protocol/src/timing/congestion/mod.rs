@@ -47,8 +47,8 @@ const RATE_NOISE: f64 = 60.0;
 const INITIAL_FRACTION: f64 = 0.9;
 /// The same if most queries would time out.
 const FATAL_FRACTION: f64 = 0.3;
-/// The same on saturated cores, if some do.
-const COLLAPSE_FRACTION: f64 = 0.8;
+/// The same on saturated cores: if some do, and if most would.
+const COLLAPSE_FRACTIONS: [f64; 2] = [0.8, 0.5];
 /// The fraction of a surge's queries that must time out to show a queue that the first two hops do not pass.
 const HIDDEN_QUEUE_TIMEOUT_FRACTION: f64 = 0.8;
 /// The load of such a queue.
@@ -191,7 +191,12 @@ impl CongestionController {
         // The usual timeout allows for short steps.
         let wait = self.input_waits[1].min(self.input_waits[2]);
         let thread_margin = (3 * wait).saturating_sub(MIN_MARGIN);
-        self.timeout_margin.max(thread_margin.min(STALL_TIMEOUT))
+        // Until a window has it under control, a flood can make the very next step long.
+        let is_flood = self.admissions.per_second > SURGE_FACTOR * self.get_usual_rate()
+            && (self.get_window().is_none()
+                || self.lasting_timeout_fraction > COLLAPSE_TIMEOUT_FRACTION);
+        let min_margin = 2 * MIN_MARGIN * Micros::from(is_flood);
+        (self.timeout_margin).max(thread_margin.clamp(min_margin, STALL_TIMEOUT))
     }
 
     /// Takes the waits of one step.
@@ -372,8 +377,8 @@ impl CongestionController {
         let must_bind = is_collapsing || (is_fatal && self.is_surge());
         if load > 1.0 && self.get_window().is_none() && (self.window.is_none() || must_bind) {
             let initial_rate = match (is_collapsing, is_fatal) {
-                (true, true) => FATAL_FRACTION * rate,
-                (true, false) => COLLAPSE_FRACTION * rate,
+                (true, true) => COLLAPSE_FRACTIONS[1] * rate,
+                (true, false) => COLLAPSE_FRACTIONS[0] * rate,
                 (false, true) => usual_rate.max(FATAL_FRACTION * rate),
                 (false, false) => usual_rate.max(INITIAL_FRACTION * rate),
             };

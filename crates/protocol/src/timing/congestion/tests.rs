@@ -195,7 +195,10 @@ fn a_starved_thread_answers_earlier_but_a_paused_one_does_not() {
     observe_steps(&mut model.controller, &[0]);
     model.offer_queries(8, 50);
     observe_steps(&mut model.controller, &[20]);
-    assert_eq!(model.controller.get_reply_margin(), 0, "after one step");
+    assert!(
+        model.controller.get_reply_margin() < 20 * MILLISECOND,
+        "after one step"
+    );
     observe_steps(&mut model.controller, &[20]);
     assert!(model.controller.get_reply_margin() > 2 * 20 * MILLISECOND);
 }

@@ -23,9 +23,13 @@ const RECOVERY_FRACTION: f64 = 0.8;
 /// The fraction by which an update grows the window for each fraction of that size that it lacks.
 const RECOVERY_GAIN: f64 = 0.25;
 /// The factor by which a window must have grown for a new queue to mark its peak.
-const MIN_PEAK_GROWTH: f64 = 8.0;
+const MIN_PEAK_GROWTH: f64 = 1.3;
+/// The fraction of the former peak that it must also have reached. Below that, the first queue is still draining.
+const MIN_PEAK_FRACTION: f64 = 0.5;
 /// The factor by which the offered rate falls when a burst ends, and not by chance.
 const BURST_FACTOR: f64 = 3.0;
+/// The load from which a new queue marks the peak at any size.
+const RELAPSE_LOAD: f64 = 4.0;
 /// The fraction of the peak that an update keeps. That halves it in 1.7 s.
 const PEAK_DECAY: f64 = 0.99;
 /// The fraction of its size at which a window must have changed the delay, if a queue is its cause.
@@ -155,7 +159,9 @@ impl Window {
         self.size = (self.size * (1.0 + change)).max(self.update_min_size(feedback));
         self.peak_size = self.size.max(PEAK_DECAY * self.peak_size);
         self.lowest_size = self.lowest_size.min(self.size);
-        if headroom < 0.0 && self.size > MIN_PEAK_GROWTH * self.lowest_size {
+        let has_recovered = self.size > MIN_PEAK_GROWTH * self.lowest_size
+            && (self.size > MIN_PEAK_FRACTION * self.peak_size || feedback.load > RELAPSE_LOAD);
+        if headroom < 0.0 && has_recovered {
             (self.peak_size, self.lowest_size) = (self.size, self.size);
         }
 
