@@ -74,3 +74,7 @@ In the order of the runs. Stolen time is the percentage of the median and the wo
 - The failure raised the losses from 900 a second to 7,400, and they stayed there until the run ended, 8 s after the restart. a0 was one of the two aggregators with little stolen time.
 - A report's acknowledgement took 1.3 to 1.5 s at p99 in the first four runs. That was not examined.
 - One run gave no result, because my script let the generators connect to the previous run's collector.
+
+## After the changes
+
+**Question.** Do the changes that helped on one machine also help on separate ones, where packets are scarce, in runs that alternate with release 0.6.0? What does the table show at full size then?
