@@ -277,6 +277,7 @@ fn frequent_pauses_cause_no_overloaded_refusal() {
 #[should_panic(expected = "expected a verdict fraction of 0.999 and a recall of 0.995")]
 fn known_issue_a_high_load_misses_its_target() {
     check_service(&measure_near_capacity(18), 0.999, 0.995);
+    check_service(&NEAR_CAPACITY_MANY_SEEDS, 0.999, 0.995);
 }
 
 #[test]
@@ -313,6 +314,13 @@ fn known_issue_an_overload_with_three_immediate_retries_misses_its_target_in_som
     let load = get_load("overload-retries", SCALE);
     for results in OVERLOAD_WITH_RETRIES.chunks(1) {
         check_final_rate(&load, results, *BEST_VERDICT_RATE);
+    }
+    // About one run in four misses it, so the first seeds can meet it by chance.
+    for first_seed in (1..6).map(|index| index * OVERLOAD_SEED_COUNT) {
+        let seeds = first_seed..first_seed + OVERLOAD_SEED_COUNT;
+        for results in run_seeds(&load, seeds).unwrap().chunks(1) {
+            check_final_rate(&load, results, *BEST_VERDICT_RATE);
+        }
     }
 }
 

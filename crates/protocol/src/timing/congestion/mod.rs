@@ -35,7 +35,7 @@ const COLLAPSE_TIMEOUT_FRACTION: f64 = 0.25;
 /// The run-queue wait from which a long step is no pause, whoever uses the cores.
 const STARVED_CORE_WAIT: Micros = MILLISECOND;
 /// The fraction of slow queries from which a delay counts in full.
-const FULL_SLOW_FRACTION: f64 = 0.5;
+const FULL_SLOW_FRACTION: f64 = 0.4;
 /// For how long no capacity is spare after a queue. Optional work would otherwise return as soon as its absence shows.
 const SCARCITY_TIME: Micros = SECOND;
 

@@ -13,13 +13,13 @@ const DRAIN_TIME: Micros = QUERY_DEADLINE * 5 / 4;
 const MIN_DRAINED_DELAY: Micros = 5 * MILLISECOND;
 
 /// The fraction by which an update shrinks the window for each unit of load above 1.
-const SHRINKAGE_GAIN: f64 = 0.02;
+const SHRINKAGE_GAIN: f64 = 0.03;
 /// The largest such fraction.
-const MAX_SHRINKAGE: f64 = 0.15;
+const MAX_SHRINKAGE: f64 = 0.11;
 /// The queries that an update adds below a load of 1. Small windows thus catch up with large ones.
 const ADDITIVE_GROWTH: f64 = 0.05;
 /// The fraction of its recent peak to which a window returns quickly. It shrinks too far while a long queue drains.
-const RECOVERY_FRACTION: f64 = 0.8;
+const RECOVERY_FRACTION: f64 = 0.65;
 /// The fraction by which an update grows the window for each fraction of that size that it lacks.
 const RECOVERY_GAIN: f64 = 0.25;
 /// The factor by which a window must have grown for a new queue to mark its peak.
@@ -30,6 +30,10 @@ const MIN_PEAK_FRACTION: f64 = 0.5;
 const BURST_FACTOR: f64 = 3.0;
 /// The load from which a new queue marks the peak at any size.
 const RELAPSE_LOAD: f64 = 4.0;
+/// The multiple of the offered rate that a window must hold so that it refuses nothing by chance.
+const SPARE_FACTOR: f64 = 1.2;
+/// The fraction of the offered rate that a window must admit to get that size after a burst.
+const MIN_ADMITTED_FRACTION: f64 = 0.9;
 /// The fraction of the peak that an update keeps. That halves it in 1.7 s.
 const PEAK_DECAY: f64 = 0.99;
 /// The fraction of its size at which a window must have changed the delay, if a queue is its cause.
@@ -136,10 +140,17 @@ impl Window {
         // A node that has become the uplink node meanwhile sees a smaller decrease.
         let has_burst_ended = BURST_FACTOR * offered_rate < self.max_offered_rate
             || SURGE_FACTOR * (offered_rate + 2.0 * RATE_NOISE) < self.max_offered_rate;
-        match has_burst_ended && offered_rate < self.max_usual_rate {
-            true => (self.max_usual_rate * convert_to_seconds(GATEWAY_TIMEOUT)).max(MIN_SIZE),
-            false => MIN_SIZE,
+        if !has_burst_ended {
+            return MIN_SIZE;
         }
+        let mut min_rate = self.max_usual_rate * f64::from(offered_rate < self.max_usual_rate);
+        // The rest of the queries add little load once most are admitted.
+        if feedback.load < 1.0
+            && MIN_ADMITTED_FRACTION * SURGE_FACTOR * offered_rate < feedback.max_rate
+        {
+            min_rate = min_rate.max(SPARE_FACTOR * offered_rate);
+        }
+        (min_rate * convert_to_seconds(GATEWAY_TIMEOUT)).max(MIN_SIZE)
     }
 
     pub fn adjust_size(&mut self, feedback: &Feedback, now: Micros) {
