@@ -82,4 +82,6 @@ A temporary patch kept refused queries, and noted when their shares arrived.
 - Shared cores still collapse for about half a second every few seconds of an overload. Whether the window or the host causes that was not separated.
 - The best rate of the same cores was not measured in the same runs, so 90% of it is not shown on a real machine. It moved between 42,000 and 68,000/s with the host's other work.
 - A cold start near the capacity overloads one coordinator for 300 ms. Without admission, six simulated seeds then lose 0.15%, and with it 0.4%.
+- With 20% of every simulated core and interface stolen, 0 to 0.3% of the queries are still refused. The old window refused 0.1% in two such runs, so the simulator shows no gain there.
+- The overload with retries meets its test narrowly, and about one seed in four misses 90% of the best rate.
 - A gateway with one core [still collapses](../bugs/flooded-gateway-collapses.md) at eight times its capacity.
