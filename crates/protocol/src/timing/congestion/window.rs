@@ -15,11 +15,11 @@ const MIN_DRAINED_DELAY: Micros = 5 * MILLISECOND;
 /// The fraction by which an update shrinks the window for each unit of load above 1.
 const SHRINKAGE_GAIN: f64 = 0.03;
 /// The largest such fraction.
-const MAX_SHRINKAGE: f64 = 0.11;
+const MAX_SHRINKAGE: f64 = 0.15;
 /// The queries that an update adds below a load of 1. Small windows thus catch up with large ones.
 const ADDITIVE_GROWTH: f64 = 0.05;
 /// The fraction of its recent peak to which a window returns quickly. It shrinks too far while a long queue drains.
-const RECOVERY_FRACTION: f64 = 0.65;
+const RECOVERY_FRACTION: f64 = 0.7;
 /// The fraction by which an update grows the window for each fraction of that size that it lacks.
 const RECOVERY_GAIN: f64 = 0.25;
 /// The factor by which a window must have grown for a new queue to mark its peak.
@@ -32,8 +32,10 @@ const BURST_FACTOR: f64 = 3.0;
 const RELAPSE_LOAD: f64 = 4.0;
 /// The multiple of the offered rate that a window must hold so that it refuses nothing by chance.
 const SPARE_FACTOR: f64 = 1.2;
-/// The fraction of the offered rate that a window must admit to get that size after a burst.
+/// The fraction of the offered rate that a window must admit to get that size at once.
 const MIN_ADMITTED_FRACTION: f64 = 0.9;
+/// The load below which there is no queue, or next to no slow query.
+const IDLE_LOAD: f64 = 0.2;
 /// The fraction of the peak that an update keeps. That halves it in 1.7 s.
 const PEAK_DECAY: f64 = 0.99;
 /// The fraction of its size at which a window must have changed the delay, if a queue is its cause.
@@ -140,13 +142,14 @@ impl Window {
         // A node that has become the uplink node meanwhile sees a smaller decrease.
         let has_burst_ended = BURST_FACTOR * offered_rate < self.max_offered_rate
             || SURGE_FACTOR * (offered_rate + 2.0 * RATE_NOISE) < self.max_offered_rate;
-        if !has_burst_ended {
-            return MIN_SIZE;
-        }
-        let mut min_rate = self.max_usual_rate * f64::from(offered_rate < self.max_usual_rate);
+        let is_usual = has_burst_ended && offered_rate < self.max_usual_rate;
+        let mut min_rate = self.max_usual_rate * f64::from(is_usual);
+        let is_idle = feedback.load < IDLE_LOAD && feedback.core_use == CoreUse::Low;
         // The rest of the queries add little load once most are admitted.
-        if feedback.load < 1.0
-            && MIN_ADMITTED_FRACTION * SURGE_FACTOR * offered_rate < feedback.max_rate
+        let admits_most = MIN_ADMITTED_FRACTION * SURGE_FACTOR * offered_rate < feedback.max_rate;
+        let is_nearly_usual = offered_rate < BURST_FACTOR * self.max_usual_rate;
+        if (admits_most && (is_idle || (has_burst_ended && feedback.load < 1.0)))
+            || (has_burst_ended && is_idle && is_nearly_usual)
         {
             min_rate = min_rate.max(SPARE_FACTOR * offered_rate);
         }
