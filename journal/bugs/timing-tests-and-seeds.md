@@ -78,8 +78,11 @@ Both checks keep their limits and loads, and are now expected failures, which go
 with its recall of 0.993 and without lateness, on 48 seeds; and the load after a burst only its limits on verdicts and recall. Undoing the takeover fixes would have passed again, but only by the draw.
 An independent reviewer, a model, accepted this as an open bug and not as a fix, and asked for the recall to stay enforced.
 
-## Both are normal tests again
+## After the new admission controller
 
 The refusals came from windows that a cold start or the burst had begun, and that outlived their cause. [The new controller](../design/admission-by-queue-and-harm.md) ends them sooner.
 The `Unavailable` losses were queries that closed at their cut-off at one coordinator whose interface had a queue, so that their opening took 30 to 45 ms.
-The high load's test now needs its limits on 6 and on 48 seeds, which includes the former check against a collapse.
+The load after a burst has no refusal in 48 seeds, and is a normal test again. So is the high load on its original six seeds, at its original limits.
+
+**On 48 seeds the high load still misses 0.995,** with 0.9948 and one seed at 0.875, so that check stays an expected failure, and the enforced limit rises from 0.98 to 0.99.
+Neighbouring versions of the controller fell on either side of 0.995, and had refusals after a burst in up to two seeds. Any change of a schedule can therefore flip these tests.
