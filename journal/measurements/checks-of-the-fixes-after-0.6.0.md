@@ -59,3 +59,16 @@ Set-up: an interrupted `org rotate-ca` or `org retire-ca` cannot be repeated.
 | `decision_entry_has_two_copies` | A decision passes the write gate twice, so its kill after 0.25 s precedes the response. After 1.1 s it fails on 0.6.0 and holds now. |
 | `follow_copies_unchanged_import` | Its limit does not allow for the audit entries that backups now have. |
 | `concurrent_imports_share_files` | It opens `stdin.rejected.csv`, which now has a hash in its name. |
+
+## After the changes of the query path
+
+| tester, a model | commit | finds | result |
+|---|---|---|---|
+| lost logs and tokens | b0506c8d | 4, of which 1 was a regression | Three are fixed. A clean reboot of everything still gives 410 for unanswered IDs. |
+| restores | f974825c | 6, of which 3 were regressions | Five are fixed. [One restore ends another's omission](../bugs/restore-ends-omission-of-another.md). |
+| recorded histories | 0c480cad | 2 | [A lost audit entry](../bugs/flagged-queries-read-loses-audit-entry.md), and once `order=newest` lost its order after a restore. Both are open. |
+
+The six histories had 229,915 requests, 820,853 more in floods, 593 faults, 54,905 short pauses and 22 restores. They showed no lost report, second answer or double count, and the checker noticed 32 of 32 corruptions.
+282 sums counted a covered member's expired report, and 77 unanswered IDs got 410 after an attested restart while a member's node was cut off. Both bugs are known.
+
+No tester has tried the fixes of the first two rows' finds. The histories did not cover 40 members, power loss, full disks, membership changes, scoring services, following backups or upgrades.

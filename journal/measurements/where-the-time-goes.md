@@ -78,3 +78,66 @@ In the order of the runs. Stolen time is the percentage of the median and the wo
 ## After the changes
 
 **Question.** Do the changes that helped on one machine also help on separate ones, where packets are scarce, in runs that alternate with release 0.6.0? What does the table show at full size then?
+
+The layout is the same, on new machines, some without AVX-512. **They were far quieter than the first ones, so the two tables do not show the changes' gain;** only the alternating runs do.
+The new build is a release build of 47ce9564's query path with the trace, which was off unless a run is called traced. Two later commits changed constants of the admission window. No run had a violation.
+
+### Against 0.6.0
+
+With 1 million identifiers, for 10 s at 17,000/s and 8 s at 50,000/s. Each release's nodes started anew for each pair.
+
+| | 17,000/s: 0.6.0 | new | 50,000/s: 0.6.0 | new |
+|---|---|---|---|---|
+| verdicts | .9857, .9982, .9968 | .9964, .9969, .9999 | .60, .41, .92 | **.970, .988, .984** |
+| complete | .972, .972, .993 | .971, .970, .989 | .37, .14, .69 | **.75, .81, .74** |
+| p50, ms | 138, 137, 130 | 135, 134, 131 | 167, 153, 167 | 163, 163, 165 |
+| late answers | 294, 122, 12 | 295, 150, 13 | 3,924, 19,470, 962 | 2,685, 608, 935 |
+| CPU, µs | 1,371, 1,396, 1,330 | 1,455, 1,431, 1,404 | 721, 664, 748 | 756, 754, 762 |
+| packets a second at the median aggregator, thousands | 17.1, 19.6, 17.1 | 19.2, 18.6, 18.7 | 29.2, 30.8, 23.8 | 21.6, 20.9, 21.9 |
+| stolen at the worst aggregator, % | 12, 7, 7 | 9, 10, 13 | 17, 3, 2 | 7, 9, 6 |
+
+The last two pairs at 50,000/s lack a0's counters. **At the peak rate no gain is shown on these quiet machines.** Spare nodes, which raise the completeness on one machine, are meant to stop on a busy interface, and these always are.
+At 50,000/s the new build refuses under 0.2% instead of 5 to 51%, and sends fewer packets. Runs that alternate on noisy separate machines are still missing.
+
+### At full size
+
+**The median query took 150 ms, and 99.2% got a verdict in time,** of which 93% were complete. Aggregator a0, the nearest of the largest site, had 31% stolen.
+
+| ms of a traced verdict | limit | typical query | slowest 1% from | median gateway | 90% of the gateways | last gateway |
+|---|---|---|---|---|---|---|
+| evaluation, hops 1 and 2 | 25 | 37 | 60 | 38 | 42 | 44 |
+| collection, hops 3 to 5 | 49 | 71 | 106 | 71 | 77 | 79 |
+| opening, hops 6 and 7 | 23 | 35 | 69 | 37 | 55 | 63 |
+| all | 98 | 145 | 192 | 149 | 155 | 167 |
+
+| owner of the time on the critical path, ms | typical query | before | slowest 1% | before |
+|---|---|---|---|---|
+| from a frame's sending to its decoding, links included | 119 | 130 | 150 | 150 |
+| the scoring delay of the last member | 10 | 6 | 6 | 6 |
+| a late member | 3 | 7 | 17 | 16 |
+| waits for a frame | 2 | 7 | 3 | 6 |
+| the batch interval, and ticks | 7 | 4 | 9 | 4 |
+| computing, with every handover | 3 | 4 | 5 | 7 |
+| the sync | 1 | 2 | 1 | 3 |
+
+The trace could not split the first row this time: it gave links of 34 ms, less than is configured, probably because a clock was corrected during the run. That can also move time between the collection and the opening of single gateways.
+
+| % of a machine's time | user | kernel | disk | stolen | idle | busiest thread of a node | network thread | packets sent a second |
+|---|---|---|---|---|---|---|---|---|
+| median aggregator | 19 | 25 | 1 | 8 | 49 | 50 | **78** | 18,000 |
+| highest of each column | 20 | 26 | 1 | 31 | 50 | 55 | **82** | 19,800 |
+| median member machine | 7 | 14 | 0 | 1 | 78 | 19 | 33 | 2,500 |
+| 90th percentile of each column | 9 | 16 | 0 | 9 | 87 | 26 | 39 | 3,100 |
+
+**The last now waited for an aggregator.** 82% of the losses were timeouts and 5% refusals. A quarter of the slowest 1% were scored twice, so their coordinator had fallen silent. a0 kept only 10% of the queries.
+The largest member lost the most, 28%, although none of its machines had over 2% stolen.
+
+| queries/s | situation | stolen | verdicts | complete | p50, ms |
+|---|---|---|---|---|---|
+| 32,000 | 20,000 of them on one identifier | 4, 12 | .9998 | .992 | 118 |
+| 17,000 | a0 pauses for 1 s, loses power, and starts again 4 s later | 5, 13 | .9979 | .95 | 143 |
+
+The failure lost 458 queries in its second, and 30 to 52 in each of the next four. A report's acknowledgement again took 1.3 to 1.4 s at p99, also with 0.6.0 and a small history.
+
+**What stands in the way on separate machines** is the time between sending and decoding, about 30 ms beyond the links. Each aggregator's network thread is about 80% busy at every rate.
+[Slots](../design/wake-pacing.md) cut an aggregator's packets by 40% on one machine, and are the next thing to try here.
