@@ -141,3 +141,28 @@ The failure lost 458 queries in its second, and 30 to 52 in each of the next fou
 
 **What stands in the way on separate machines** is the time between sending and decoding, about 30 ms beyond the links. Each aggregator's network thread is about 80% busy at every rate.
 [Slots](../design/wake-pacing.md) cut an aggregator's packets by 40% on one machine, and are the next thing to try here.
+
+## On one machine
+
+All runs alternated with 0.6.0 on 32 EPYC cores without IFMA, for 6 s and with three seeds. The [manual](../../docs/performance.md#one-machine) has the last series, of 47ce9564. A cell has the verdicts and the complete fraction.
+
+| situation | before the changes (2176f3c9) | midway (72f27512) | 0.6.0, beside the latter |
+|---|---|---|---|
+| 17,000/s | .9998, .9998, .9996; .96, .98, .99 | | |
+| each aggregator loses 25% | .95, .90, .94; .71, .53, .58 | .96, .93, .96; .78, .62, .68 | .92, .94, .97; .59, .48, .63 |
+| every node loses 15% | .97, .80, .95; .63, .27, .46 | .91, .90, .91; .74, .63, .70 | .93, .91, .94; .39, .22, .32 |
+| 30,000/s | | .998, .993, .926; .999, .995, .97 | .9991, .9997, .9992; .88, .79, .81 |
+| 70,000/s | .53, .50, .57; .27, .15, .19 | .46, .34, .42; .98, .96, .97 | .43, .51, .45; .32, .16, .19 |
+
+**Wrong guess: a Xeon with IFMA stands for this machine.** The changes were developed on 26 such cores, where the two noisy rows reach .996 to .999 verdicts and .85 to .95 complete. Here the midway commit lost more verdicts than 0.6.0,
+because the optional work took 40% more CPU time and admission took busy cores for an overload. Both were then restricted, which gave back part of the completeness. Fewer Xeon cores reproduce the fault only roughly.
+
+| missed target | what stands in the way |
+|---|---|
+| slow aggregators, slow nodes | Every loss is now a timeout or a late verdict, none a refusal. A local aggregator also applies its links' delays, so a query [meets its pauses about twelve times](../design/noisy-aggregators.md). Queries then reach their batch [too late for a cover](../design/hedge-schedule.md). |
+| a median of 130 ms at 17,000/s | It is 130 to 139 ms by the seed's links. [Shorter intervals](../design/wake-pacing.md) cost CPU time, of which 19 cores are already in use. |
+| 60,000/s | CPU time: 600 µs a query at 38,000/s fill 25 of the 32 cores, and the [profile is flat](cpu-time-by-layer.md). At that rate admission refuses 0.03 to 1.4%, which 0.6.0 serves, though less completely. |
+| under 0.1% late in an overload | Shared cores [collapse for half a second](../design/admission-by-queue-and-harm.md) every few seconds. |
+| faults.toml | **4efde619 lost more verdicts than 0.6.0,** 36 to 77% of them as `overloaded`. Nearly all fell in the seconds after nodes restart, at 20, 40 and 105 s. The likely cause is that recovering nodes find fewer idle cores, since a query takes 20 to 26% more CPU time. The restrictions above came after that commit. |
+
+The timing rules did not become fewer: the frame interval and the hedge delay went, and the choice of the uplink node, spare nodes and the new window added rules. Nobody has counted them again.
