@@ -159,10 +159,10 @@ because the optional work took 40% more CPU time and admission took busy cores f
 
 | missed target | what stands in the way |
 |---|---|
-| slow aggregators, slow nodes | Every loss is now a timeout or a late verdict, none a refusal. A local aggregator also applies its links' delays, so a query [meets its pauses about twelve times](../design/noisy-aggregators.md). Queries then reach their batch [too late for a cover](../design/hedge-schedule.md). |
+| slow aggregators, slow nodes | Every loss is now a timeout or a late verdict, and none is `overloaded`. A local aggregator also applies its links' delays, so a query [meets its pauses about twelve times](../design/noisy-aggregators.md). Queries then reach their batch [too late for a cover](../design/hedge-schedule.md). |
 | a median of 130 ms at 17,000/s | It is 130 to 139 ms by the seed's links. [Shorter intervals](../design/wake-pacing.md) cost CPU time, of which 19 cores are already in use. |
 | 60,000/s | CPU time: 600 µs a query at 38,000/s fill 25 of the 32 cores, and the [profile is flat](cpu-time-by-layer.md). At that rate admission refuses 0.03 to 1.4%, which 0.6.0 serves, though less completely. |
 | under 0.1% late in an overload | Shared cores [collapse for half a second](../design/admission-by-queue-and-harm.md) every few seconds. |
-| faults.toml | **4efde619 lost more verdicts than 0.6.0,** 36 to 77% of them as `overloaded`. Nearly all fell in the seconds after nodes restart, at 20, 40 and 105 s. The likely cause is that recovering nodes find fewer idle cores, since a query takes 20 to 26% more CPU time. The restrictions above came after that commit. |
+| faults.toml | **4efde619 lost more verdicts than 0.6.0,** 51 to 78% of them as `overloaded`. Nearly all fell in the seconds after nodes restart, at 20, 40 and 105 s. The likely cause is that recovering nodes find fewer idle cores, since a query takes 20 to 26% more CPU time. The restrictions above came after that commit. |
 
 The timing rules did not become fewer: the frame interval and the hedge delay went, and the choice of the uplink node, spare nodes and the new window added rules. Nobody has counted them again.
