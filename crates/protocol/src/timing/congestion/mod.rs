@@ -118,6 +118,8 @@ pub(crate) struct CongestionController {
     updated_at: Micros,
     /// Until when no capacity is spare.
     scarce_until: Micros,
+    /// The last update with a queue delay above the target.
+    delayed_at: Micros,
     /// The queue delay at the last update.
     delay: Micros,
     /// How much earlier queries end because most of them time out anyway.
@@ -151,6 +153,7 @@ impl CongestionController {
             served_rate: 0.0,
             updated_at: 0,
             scarce_until: 0,
+            delayed_at: 0,
             delay: 0,
             timeout_margin: 0,
         }
@@ -307,6 +310,9 @@ impl CongestionController {
             .max(thread_delays.min().unwrap_or_default());
         self.constant_delay = self.constant_delay.min(delay);
         self.delay = delay - self.constant_delay;
+        if self.delay > self.target {
+            self.delayed_at = now;
+        }
     }
 
     /// Returns whether a surge times out in a queue that the first two hops do not pass, such as the acceptors'.
@@ -314,8 +320,14 @@ impl CongestionController {
         // Siblings' queries have only moved here from another node, unless no delay is measured that would tell.
         let moved_rate = self.forwarded_admissions.per_second
             * f64::from(self.queue_delay.is_measured(self.updated_at));
+        // While no query has a verdict despite prompt tokens, an uplink node's own refusals do not end the surge.
+        let is_stalled = moved_rate > RATE_NOISE
+            && self.updated_at >= self.delayed_at + SCARCITY_TIME
+            && self.timely_answers.per_second + self.slow_answers.per_second < 1.0;
+        let refused_rate = self.refusals.per_second * f64::from(is_stalled);
         self.lasting_timeout_fraction > HIDDEN_QUEUE_TIMEOUT_FRACTION
-            && self.admissions.per_second - moved_rate > self.get_usual_rate() + RATE_NOISE
+            && self.admissions.per_second + refused_rate - moved_rate
+                > self.get_usual_rate() + RATE_NOISE
     }
 
     /// Returns the load, and whether most queries would time out at the current rate.
