@@ -80,7 +80,7 @@ In the order of the runs. Stolen time is the percentage of the median and the wo
 **Question.** Do the changes that helped on one machine also help on separate ones, where packets are scarce, in runs that alternate with release 0.6.0? What does the table show at full size then?
 
 The layout is the same, on new machines, some without AVX-512. **They were far quieter than the first ones, so the two tables do not show the changes' gain;** only the alternating runs do.
-The new build is a release build of 47ce9564's query path with the trace, which was off unless a run is called traced. Two later commits changed constants of the admission window. No run had a violation.
+The new build is a release build of 47ce9564's query path with the trace, which was off unless a run is called traced. Three later commits changed the admission window. No run had a violation.
 
 ### Against 0.6.0
 

@@ -195,6 +195,10 @@ fn check_latest_rules(
     folded: &str,
     identifier: &NormalizedIdentifier,
 ) -> Result<(), InvalidIdentifier> {
+    // A character that folding removes or replaces can hide a wrong decoding from the check of the spelling.
+    if text::is_misdecoded_utf8(folded) {
+        return Err(InvalidIdentifier::MisdecodedText);
+    }
     let value = identifier.value();
     match identifier.identifier_type() {
         IdentifierType::Phone => phone::check_not_foreign(folded, value),

@@ -1,6 +1,7 @@
 //! Rejects values in which the letter X or a symbol hides characters, and which are still well-formed.
 
 use crate::InvalidIdentifier;
+use crate::text::{strip_quotes, strip_text_marker};
 
 /// Checks the UPI or email address `canonical` and its `spelling`. Real addresses have any number of x,
 /// so only their letter case can show a mask, and the canonical form stays valid.
@@ -12,9 +13,10 @@ pub(crate) fn check_unmasked_address(
     if (["##", "??", "•", "●", "…"].iter()).any(|mask| name.contains(mask)) {
         return Err(InvalidIdentifier::Masked);
     }
+    let spelling = strip_text_marker(strip_quotes(spelling));
     // A display name or a tag may have any text.
     let address = spelling.rsplit(['<', ':']).next().unwrap_or_default();
-    let (spelled_name, domain) = address.split_once('@').unwrap_or_default();
+    let (spelled_name, domain) = address.trim().split_once('@').unwrap_or_default();
     let spelled_name = spelled_name.split('+').next().unwrap_or_default();
     let is_only_x_upper_case = domain.contains(char::is_lowercase)
         && !(spelled_name.chars().skip(1)).any(|c| c.is_uppercase() && c != 'X');

@@ -74,6 +74,22 @@ fn a_mask_of_letters_is_no_address() {
 }
 
 #[test]
+fn padding_neither_makes_nor_hides_a_mask() {
+    for (identifier_type, domain) in [(Upi, "okbank"), (Email, "example.org")] {
+        for (before, after) in [("", ""), (" ", "\r\n"), ("\"", "\"")] {
+            let pad = |name: &str| format!("{before}{name}@{domain}{after}");
+            assert_accepted(identifier_type, &[&pad("XXXXlenaX")]);
+            assert_rejected(identifier_type, UpperCaseMask, &[&pad("AsXXXXao")]);
+        }
+    }
+}
+
+#[test]
+fn a_folded_character_hides_no_wrong_decoding() {
+    assert_rejected(Device, MisdecodedText, &["Â®Â¡\u{116c0}", "Â®Â¡\u{200b}0"]);
+}
+
+#[test]
 fn a_build_model_or_browser_is_no_device() {
     let values = ["UP1A.231005.007", "'SM-G991B", "Firefox", "mobile"];
     assert_rejected(Device, DeviceDescription, &values);
