@@ -13,11 +13,15 @@
 Repeating the property tests after that fix showed another: `Â®Â¡` before a Takri digit was a valid device, but its canonical form was refused as wrongly decoded. That check saw only the spelling, in which the digit has no legacy byte.
 New input now gets it after folding too. The test is `a_folded_character_hides_no_wrong_decoding`.
 
-## Still open
+## Two more, and their two causes
 
-Further repetitions found two more inputs, the first after about 50 runs. So the property tests still fail now and then.
+Further repetitions found two more inputs, so the property tests still failed in about 2% of their runs.
 
-| input | fault |
-|---|---|
-| the device `ABCD0000000a 0aaa00` | It is valid, but its canonical form in lower case is refused as a list. The check for serial numbers runs before `resolve_device_form`. Refusing both would make a saved report unmatchable. |
-| the email address `#@A.A`, U+16FF0 and a full stop | It is refused for adjacent text, but accepted with padding. |
+| input | cause | fix | test |
+|---|---|---|---|
+| an email address that ends with a symbol, a full stop and a space, such as `asha@example.org™. ` | The checks of a spelling got its padding, so this one took the space for the last label. The address became `asha@example.orgtm`. | The current rules trim the spelling once, before every check. The check of the domain also ignores quotes and the bracket of a display name. | `padding_hides_no_symbol_after_a_domain` |
+| the device `ABCD0000000a 0aaa00` | It was valid, and its canonical form in lower case was refused as a list: the checks ran before `resolve_device_form`. | A device is valid only if its canonical form is. | `letter_case_hides_no_list_of_devices` |
+
+Both tests failed before the fixes. After them, 1,800 runs of the property tests passed.
+
+**Cost.** A saved report with such a device stays restorable, but no query matches it any more. Its canonical form was already refused, and it takes two hexadecimal serial numbers in one value, one of them in mixed case.

@@ -88,27 +88,32 @@ impl Rules {
         if is_new_input && text::is_misdecoded_utf8(value) {
             return Err(InvalidIdentifier::MisdecodedText);
         }
-        let folded = text::fold_characters(value);
-        if is_since_0_4 && text::has_workbook_escape(&folded) {
+        let padded = text::fold_characters(value);
+        // Up to release 0.6.0, padding changed the result of some checks.
+        let folded = match self {
+            Self::Current => padded.trim_matches(' '),
+            _ => &padded,
+        };
+        if is_since_0_4 && text::has_workbook_escape(folded) {
             return Err(InvalidIdentifier::EscapeSequence);
         }
         let identifier_type = match identifier_type {
-            IdentifierType::Pix => payment_addresses::classify_pix_key(&folded),
+            IdentifierType::Pix => payment_addresses::classify_pix_key(folded),
             other => other,
         };
         let spelling = match identifier_type {
-            IdentifierType::Ip if self != Self::Release0_3 => ip::strip_host_name(&folded),
-            _ => &folded,
+            IdentifierType::Ip if self != Self::Release0_3 => ip::strip_host_name(folded),
+            _ => folded,
         };
         let parsed = parse_value(identifier_type, spelling, country)?;
         if self == Self::Version1 {
             return Ok(parsed);
         }
         if is_new_input && self != Self::Current {
-            check_former_layout(&folded, &parsed)?;
+            check_former_layout(folded, &parsed)?;
         }
         if is_new_input && identifier_type == IdentifierType::Phone {
-            phone::check_single_reading(&folded, parsed.value())?;
+            phone::check_single_reading(folded, parsed.value())?;
         }
         let preferred = parsed.resolve_alias().unwrap_or_else(|| parsed.clone());
         if is_new_input {
@@ -117,8 +122,8 @@ impl Rules {
         if is_since_0_4 {
             let canonical = preferred.value();
             match identifier_type {
-                IdentifierType::Phone => phone::check_single_number(&folded, canonical)?,
-                IdentifierType::Email => email::check_unaltered(&folded, canonical)?,
+                IdentifierType::Phone => phone::check_single_number(folded, canonical)?,
+                IdentifierType::Email => email::check_unaltered(folded, canonical)?,
                 IdentifierType::Device => {
                     placeholders::check_not_marker(canonical)?;
                     device_text::check_single_id(value, canonical)?;
@@ -129,14 +134,14 @@ impl Rules {
         if is_since_0_5 {
             match identifier_type {
                 IdentifierType::Phone => {
-                    phone::check_leading_zeros(&folded, parsed.value())?;
+                    phone::check_leading_zeros(folded, parsed.value())?;
                     phone::check_not_truncated(preferred.value())?;
                 }
-                IdentifierType::UkAccount => account::check_unaltered_uk_account(&folded)?,
+                IdentifierType::UkAccount => account::check_unaltered_uk_account(folded)?,
                 IdentifierType::UsAccount => {
-                    account::check_single_us_account(&folded, preferred.value())?
+                    account::check_single_us_account(folded, preferred.value())?
                 }
-                IdentifierType::Email => email::check_no_adjacent_text(&folded, preferred.value())?,
+                IdentifierType::Email => email::check_no_adjacent_text(folded, preferred.value())?,
                 IdentifierType::Device => {
                     if let Some(canonical) = device_forms::find_canonical_form(preferred.value()) {
                         device_forms::check_usual_separators(preferred.value(), &canonical)?;
@@ -159,7 +164,7 @@ impl Rules {
             placeholders::check_not_pending(preferred.value())?;
         }
         if self == Self::Current {
-            check_latest_rules(&folded, &preferred)?;
+            check_latest_rules(folded, &preferred)?;
         }
         Ok(match self {
             Self::Current | Self::Release0_6 | Self::Stored => {
@@ -202,7 +207,11 @@ fn check_latest_rules(
     let value = identifier.value();
     match identifier.identifier_type() {
         IdentifierType::Phone => phone::check_not_foreign(folded, value),
-        IdentifierType::Email => masks::check_unmasked_address(folded, value),
+        IdentifierType::Email => {
+            let address = text::strip_quotes(folded).trim_end_matches(['>', ' ']);
+            email::check_no_adjacent_text(address, value)?;
+            masks::check_unmasked_address(folded, value)
+        }
         IdentifierType::Upi => {
             masks::check_unmasked_mobile_number(value)?;
             masks::check_unmasked_address(folded, value)
@@ -210,7 +219,12 @@ fn check_latest_rules(
         IdentifierType::InAccount => masks::check_unmasked_ifsc(value),
         IdentifierType::Device => {
             device_text::check_no_remains(value)?;
-            device_descriptions::check_not_description(value)
+            device_descriptions::check_not_description(value)?;
+            // The canonical form is what a client reads back, so it decides for each of its spellings.
+            match identifier.resolve_device_form() {
+                Some(form) => normalize(IdentifierType::Device, form.value(), None).map(drop),
+                None => Ok(()),
+            }
         }
         _ => Ok(()),
     }

@@ -90,6 +90,23 @@ fn a_folded_character_hides_no_wrong_decoding() {
 }
 
 #[test]
+fn padding_hides_no_symbol_after_a_domain() {
+    let values = [
+        "asha@example.org™.",
+        "asha@example.org™. ",
+        "\"asha@example.org™.\"",
+        "Asha <asha@example.org™.>",
+    ];
+    assert_rejected(Email, EmailAdjacentText, &values);
+}
+
+#[test]
+fn letter_case_hides_no_list_of_devices() {
+    let values = ["abcd0000000a 0aaa00", "ABCD0000000a 0aaa00"];
+    assert_rejected(Device, SeveralValues, &values);
+}
+
+#[test]
 fn a_build_model_or_browser_is_no_device() {
     let values = ["UP1A.231005.007", "'SM-G991B", "Firefox", "mobile"];
     assert_rejected(Device, DeviceDescription, &values);
