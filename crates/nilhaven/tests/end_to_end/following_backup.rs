@@ -2,28 +2,21 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
 use crate::disputes::{open_dispute, wait_for_incoming};
-use crate::harness::{TestCluster, TestDirectory, build_command, build_report, wait_until};
+use crate::harness::{
+    BackgroundProcess, TestCluster, TestDirectory, build_command, build_report, wait_until,
+};
 use crate::lost_disks::{BEHIND, MEMBER, NODES, run_command, wait_for_cause};
 
-/// Kills the command when it is dropped.
-struct Follower(Child);
-
-impl Drop for Follower {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
-fn start_follower(cluster: &TestCluster, directory: &str) -> Follower {
+fn start_follower(cluster: &TestCluster, directory: &str) -> BackgroundProcess {
     let mut command =
         build_command(&["backup", directory, "--follow", "--member", MEMBER, "--dir"]);
     command.arg(&cluster.processes.get_prepared().spec.directory);
-    Follower(command.stderr(Stdio::null()).spawn().unwrap())
+    BackgroundProcess::spawn(command.stderr(Stdio::null()))
 }
 
 /// Returns the position in the header of the last file.

@@ -1,8 +1,9 @@
 //! Runs the executable as a user would.
 
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
 use super::wait_until;
 
@@ -35,12 +36,26 @@ pub fn is_process_running(pid: u32) -> bool {
         .is_ok_and(|status| !status.contains("State:\tZ"))
 }
 
-/// A child process that is killed on drop.
+/// A child process that is killed on drop, and when the test process is killed.
 pub struct BackgroundProcess(pub Child);
 
 impl BackgroundProcess {
     pub fn spawn(command: &mut Command) -> Self {
-        Self(command.spawn().unwrap())
+        let request_signal = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
+        // SAFETY: The closure makes one system call, and neither allocates nor locks.
+        unsafe { command.pre_exec(request_signal) };
+        let mut owned_command = std::mem::replace(command, Command::new(""));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        // The signal is sent when the spawning thread exits, so that one never does.
+        std::thread::spawn(move || {
+            sender.send((owned_command.spawn(), owned_command)).unwrap();
+            loop {
+                std::thread::park();
+            }
+        });
+        let child;
+        (child, *command) = receiver.recv().unwrap();
+        Self(child.unwrap())
     }
 
     /// Sends `signal`, and waits for the process to exit.
