@@ -1,10 +1,16 @@
-# A read of the flagged queries loses its audit entry
+# A read of the flagged queries lost its audit entry
 
-**Found** by the independent checker of recorded histories, a model, in three of three runs. It is open.
+**Found** by the independent checker of recorded histories, a model, in three of three runs.
 
-**How it shows.** A member loses its disks and is restored. Two of its three nodes then start on disks from before the loss, while the aggregators are slow: links of 60 ms and syncs of 700 ms.
-`GET /v1/flagged-queries` returns identifiers with status 200, and the audit log later lacks that request. With fast aggregators, or without the old disks, the entry stays.
+**How it showed.** A member lost its disks and was restored. Two of its three nodes then started on disks from before the loss, while the aggregators were slow: links of 60 ms and syncs of 700 ms.
+`GET /v1/flagged-queries` returned identifiers with status 200, and the audit log later lacked that request.
 
-**Cause, by reading.** The group runs on the abandoned history until it has read the fence. Searches call `check_history_for_read` first, but this route only calls `record_audit_event`, which writes to that history.
+**Cause.** The group runs on the abandoned history until it has read the fence. Reads of reports check the history first, but this route and flag details only wrote their entry, to that history.
+By reading, the entry of a write could also go there, while the write itself waited for the real disks.
 
-**Fix to try.** Check the history in `record_audit_event`, so that no route can omit it. Routes that allow unverified reads must keep working. Flag details were not tried, and may have the same fault.
+**Fix.** `record_audit_event` checks the history. Searches and flag details need what a read of a report needs. A write's entry needs the result of the history check.
+Only the actions of a restore, of an unverified read and on tokens pass without one, after they have waited for a check that is in progress. Revocations and approvals do not wait.
+
+**Cost.** A node that reaches no aggregators lists neither flagged queries nor incoming disputes. A write that is refused for an unverified history has no entry.
+
+**Test.** `old_disks_without_a_witness_record_no_search_and_no_write`.

@@ -81,6 +81,8 @@ pub struct AuditEvent {
     pub report_count: u32,
     /// The IDs that [`AuditEntry::report_tags`] stands for.
     pub report_ids: Vec<String>,
+    /// Whether the caller of a search accepts a store that may be old.
+    pub allows_unverified: bool,
 }
 
 /// One entry of the audit log.

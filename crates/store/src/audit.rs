@@ -49,17 +49,14 @@ impl AuditKey {
 
 impl Store {
     /// Appends `event` to the audit log. The entry of a write gets the write's copies, and that of a read
-    /// a majority. It needs no other organization. A store that is behind, whose log the real disks would
-    /// replace, refuses the actions that disclose data and that no restore needs.
+    /// a majority. The caller's runtime needs a timer.
     pub async fn record_audit_event(
         &self,
         event: AuditEvent,
         key: &AuditKey,
     ) -> Result<(), StoreError> {
+        self.check_history_for_event(&event).await?;
         let is_behind = self.check_history() == Err(HistoryError::Behind);
-        if is_behind && matches!(event.action, AuditAction::Search | AuditAction::FlagDetails) {
-            return Err(HistoryError::Behind.into());
-        }
         let record = AuditRecord {
             node: self.inner.node.number,
             caller: event.caller,
@@ -79,6 +76,34 @@ impl Store {
         let operation = Operation::AuditRequest(Box::new(request));
         (self.commit_unqueued(operation, HistoryRequirement::Any)).await?;
         Ok(())
+    }
+
+    /// Fails if other disks may replace the entry of `event`, unless a restore or an outage of the aggregators needs its action.
+    async fn check_history_for_event(&self, event: &AuditEvent) -> Result<(), StoreError> {
+        use AuditAction::*;
+        let result = match event.action {
+            // Nothing may delay a revocation or a withdrawal.
+            RevokeToken | Approve => return Ok(()),
+            Search | FlagDetails if !event.allows_unverified => {
+                return match self.check_history_for_read().await {
+                    // That error advises a parameter, which not every route has.
+                    Err(StoreError::History(HistoryError::UnverifiedRead)) => {
+                        Err(HistoryError::NoWitness.into())
+                    }
+                    result => result,
+                };
+            }
+            _ => self.wait_for_history_check().await,
+        };
+        match (result, event.action) {
+            (Err(HistoryError::Behind), action) if action != Search => Ok(()),
+            (
+                Err(HistoryError::NoWitness),
+                Read | Search | Export | ExportTokens | IssueBackupKey | CreateToken
+                | RestoreTokens,
+            ) => Ok(()),
+            (result, _) => Ok(result?),
+        }
     }
 
     /// Returns one page of the audit log. It reflects every entry acknowledged before the call.

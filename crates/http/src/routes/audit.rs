@@ -31,6 +31,7 @@ impl Requester {
             reason: self.reason.clone(),
             report_count: 0,
             report_ids: Vec::new(),
+            allows_unverified: false,
         })
     }
 }
@@ -57,6 +58,11 @@ impl PendingEntry {
 
     pub(super) fn with_report_count(mut self, report_count: usize) -> Self {
         self.0.report_count = report_count as u32;
+        self
+    }
+
+    pub(super) fn with_unverified(mut self, allows_unverified: bool) -> Self {
+        self.0.allows_unverified = allows_unverified;
         self
     }
 

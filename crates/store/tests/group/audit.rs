@@ -22,6 +22,7 @@ const FUTURE_S: i64 = 4_000_000_000;
 
 pub async fn record_event(store: &Store, action: AuditAction) -> Result<(), StoreError> {
     let event = AuditEvent {
+        allows_unverified: false,
         caller: "analyst".to_owned(),
         action,
         detail: None,
@@ -82,6 +83,24 @@ async fn store_that_is_behind_records_only_what_a_restore_needs() {
         ));
     }
     record_event(store, AuditAction::Restore).await.unwrap();
+    assert_eq!(list_entries(store).await.len(), 1);
+}
+
+#[tokio::test]
+async fn old_disks_without_a_witness_record_no_search_and_no_write() {
+    use AuditAction::{FlagDetails, Retract, Search};
+    let mut member = Member::start(1).await;
+    member.group.witness.send_replace(None);
+    member.replace_disks(true);
+    member.wait_for_error(HistoryError::NoWitness).await;
+    let store = member.group.get_store(0);
+    for action in [Search, FlagDetails, Retract] {
+        let result = record_event(store, action).await;
+        let is_refused = matches!(result, Err(StoreError::History(HistoryError::NoWitness)));
+        assert!(is_refused, "{action:?}: {result:?}");
+    }
+    // An unverified export needs no aggregator.
+    record_event(store, AuditAction::Export).await.unwrap();
     assert_eq!(list_entries(store).await.len(), 1);
 }
 

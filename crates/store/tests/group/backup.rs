@@ -11,6 +11,7 @@ use crate::harness::{Group, create_report, create_token, save_with_retries};
 
 async fn record_entry(store: &Store, caller: &str) {
     let event = AuditEvent {
+        allows_unverified: false,
         caller: caller.to_owned(),
         action: AuditAction::Save,
         detail: None,

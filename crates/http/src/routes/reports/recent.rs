@@ -42,6 +42,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .list_recent_reports(after, limit, parse_flag(uri, "unverified")?)
             .await?;
         let entry = (caller.audit(AuditAction::Search))
+            .with_unverified(parse_flag(uri, "unverified")?)
             .with_reports(saved.iter().map(|saved| &saved.report_id));
         entry.with_detail("newest").record(&*self.backend).await?;
         let mut page = build_page(saved);
