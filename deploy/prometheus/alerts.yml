@@ -166,6 +166,13 @@ groups:
         annotations:
           summary: "Only {{ $value }} replicas are connected, and saving a report needs 3"
 
+      - alert: NilhavenRestoreUnfinished
+        expr: max(nilhaven_replica_restore_unfinished) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Verdicts omit the member, because a restore is running or was interrupted
+
       - alert: NilhavenStorageFailure
         expr: increase(nilhaven_store_storage_failures_total[10m]) > 0
         labels: {severity: critical}

@@ -28,6 +28,7 @@ tests:
       - {series: nilhaven_query_responders_sum, values: 0+340000x20}
       - {series: nilhaven_query_responders_count, values: 0+10000x20}
       - {series: nilhaven_replica_connected_nodes, values: 3x20}
+      - {series: nilhaven_replica_restore_unfinished, values: 0x15 1x2 0x1}
       - {series: nilhaven_store_time_known, values: 0x2 1x17}
       - {series: nilhaven_transport_rejected_connections_total, values: 0x20}
       - {series: nilhaven_store_storage_failures_total, values: 0x20}
@@ -95,6 +96,7 @@ tests:
       - {series: nilhaven_query_responders_count, values: 0+10000x20}
       - {series: nilhaven_scoring_service_errors_total, values: 0+5x20}
       - {series: nilhaven_replica_connected_nodes, values: 2x20}
+      - {series: nilhaven_replica_restore_unfinished, values: 1x20}
       - {series: nilhaven_store_time_known, values: 0x20}
       - {series: nilhaven_transport_rejected_connections_total, values: 0+1x20}
       - {series: nilhaven_store_storage_failures_total, values: 0+1x20}
@@ -125,6 +127,7 @@ tests:
           - {labels: '{alertname="NilhavenScorerFailing"}', value: 1}
           - {labels: '{alertname="NilhavenTimeUnknown"}', value: 1}
           - {labels: '{alertname="NilhavenTooFewReplicas"}', value: 1}
+          - {labels: '{alertname="NilhavenRestoreUnfinished"}', value: 1}
           - {labels: '{alertname="NilhavenWrongKeyShare"}', value: 1}
           - {labels: '{alertname="NilhavenSumOutOfRange"}', value: 1}
           - {labels: '{alertname="NilhavenMemberAbsent"}', value: 1}

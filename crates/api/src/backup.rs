@@ -8,10 +8,30 @@ use crate::{AuditEntry, AuditPosition, EncryptedDisputes};
 /// since an earlier one would omit part of the member's data.
 pub const BACKUP_VERSION: u32 = 4;
 
-/// Body of `POST /v1/restore-completions`, and its answer.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+/// Identifies what a restore writes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct RestoreCompletion {}
+pub struct BackupVersion {
+    /// Any text that no other backup has.
+    pub backup_id: String,
+    /// For a backup that grows, a number that rises with it. A version contains all lower ones.
+    pub version: u64,
+}
+
+/// Body of `POST /v1/restore-completions`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreCompletion {
+    /// The backups that the caller has restored whole.
+    pub backups: Vec<BackupVersion>,
+}
+
+/// The answer to `POST /v1/restore-completions`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreCompletionReceipt {
+    /// The number of other backups of which the store has a part. Verdicts omit the member unless it is 0.
+    pub unfinished_count: u64,
+}
 
 /// Body of `POST /v1/audit-restores`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

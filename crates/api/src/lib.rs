@@ -45,7 +45,7 @@ pub use audit::{
 };
 pub use backup::{
     AuditRestore, AuditRestoreReceipt, BACKUP_VERSION, BackupCheck, BackupCheckReceipt,
-    RestoreCompletion,
+    BackupVersion, RestoreCompletion, RestoreCompletionReceipt,
 };
 pub use backup_key::{BackupKey, BackupKeyRequest};
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};

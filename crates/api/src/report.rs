@@ -405,10 +405,10 @@ pub struct ReportBatchRequest {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[serde(deserialize_with = "crate::deserialize_or_default")]
     pub token_proofs: Vec<String>,
-    /// With `restore`, whether verdicts omit the member from the first changed report until `POST /v1/restore-completions`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[serde(deserialize_with = "crate::deserialize_or_default")]
-    pub partial: bool,
+    /// With `restore`, the backup of which this is a part. Verdicts omit the member from the first changed report
+    /// until `POST /v1/restore-completions` names that backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<crate::BackupVersion>,
 }
 
 /// The answer to `POST /v1/reports/batch`.

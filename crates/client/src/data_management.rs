@@ -151,10 +151,13 @@ impl Client {
         self.execute(request.with_json(acceptance)).await
     }
 
-    /// Ends a restore of batches with [`nilhaven_api::ReportBatchRequest::partial`], so that the member counts again.
-    pub async fn finish_restore(&self) -> Result<nilhaven_api::RestoreCompletion, ClientError> {
+    /// Ends the restores of the batches whose [`nilhaven_api::ReportBatchRequest::partial`] is in `completion`.
+    pub async fn finish_restore(
+        &self,
+        completion: &nilhaven_api::RestoreCompletion,
+    ) -> Result<nilhaven_api::RestoreCompletionReceipt, ClientError> {
         let request = Request::new(Method::POST, "v1/restore-completions");
-        (self.execute(request.with_json(&nilhaven_api::RestoreCompletion {}))).await
+        self.execute(request.with_json(completion)).await
     }
 
     /// Creates an API token. All attempts carry one new secret, which cannot be read again.

@@ -254,12 +254,12 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
 
     /// Like [`Self::save_reports`], for reports from a backup. A store that is behind takes them too.
     /// `token_proofs` is empty, or has a result of [`Self::prove_tokens`] for each report.
-    /// See [`nilhaven_api::ReportBatchRequest::partial`] for `is_partial`.
+    /// See [`nilhaven_api::ReportBatchRequest::partial`] for `partial`.
     fn restore_reports(
         &self,
         reports: Vec<ValidReport>,
         _token_proofs: Vec<String>,
-        _is_partial: bool,
+        _partial: Option<nilhaven_api::BackupVersion>,
         allowance: Allowance,
     ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send {
         self.save_reports(reports, allowance)
@@ -363,9 +363,12 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         }
     }
 
-    /// Lets the member count again after [`Self::restore_reports`] with `is_partial`.
-    fn finish_restore(&self) -> impl Future<Output = Result<(), ReportError>> + Send {
-        async { Ok(()) }
+    /// Ends [`Self::restore_reports`] for the backups of `completion`, and returns the number of other unfinished restores.
+    fn finish_restore(
+        &self,
+        _completion: nilhaven_api::RestoreCompletion,
+    ) -> impl Future<Output = Result<u64, ReportError>> + Send {
+        async { Ok(0) }
     }
 
     /// Durably starts a new history if the store is behind. Returns whether it was.

@@ -106,6 +106,7 @@ fn record_status(status: &Status) {
         gauge!("nilhaven_replica_ready").set(u8::from(store.ready));
         gauge!("nilhaven_replica_connected_nodes").set(store.connected_nodes);
         gauge!("nilhaven_replica_configured_nodes").set(store.node_count);
+        gauge!("nilhaven_replica_restore_unfinished").set(u8::from(store.restore_unfinished));
         gauge!("nilhaven_replica_identifiers").set(store.identifier_count as f64);
     }
     record_links(node);

@@ -15,8 +15,8 @@ use std::{
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use nilhaven_api::{
-    EncryptedDisputes, HistoryState, LossAcceptanceRequest, ReportOutcome, RetractionRestore,
-    StoreState, TokenRestoreReceipt,
+    EncryptedDisputes, HistoryState, LossAcceptanceRequest, ReportOutcome, RestoreCompletion,
+    RetractionRestore, StoreState, TokenRestoreReceipt,
 };
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::StorageKeys;
@@ -61,13 +61,17 @@ impl<'a, P: AsRef<Path> + ?Sized> From<&'a P> for BackupSource<'a> {
 }
 
 impl BackupSource<'_> {
+    fn is_followed(self) -> bool {
+        self.path.is_dir() && self.base.is_none()
+    }
+
     /// Returns the full backup, and then the others from the oldest.
     async fn open_files(
         self,
         client: &Client,
         keys: Option<&StorageKeys>,
     ) -> Result<Vec<BackupFile>, ImportError> {
-        if self.path.is_dir() && self.base.is_none() {
+        if self.is_followed() {
             return open_followed_backups(client, self.path, keys).await;
         }
         let file = BackupFile::open(client, self.path, keys).await?;
@@ -102,6 +106,8 @@ pub struct RestoreSummary {
     /// Whether the store was behind, and has started a new history from the restored reports.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub new_history: bool,
+    /// The number of running or interrupted restores of other backups. Verdicts omit the member until they end.
+    pub other_unfinished_restores: u64,
     /// Whether the backup has disputes, and [`BackupSource::omits_disputes`] is set.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub disputes_skipped: bool,
@@ -128,8 +134,10 @@ pub async fn restore_backup(
 ) -> Result<RestoreSummary, ImportError> {
     let (source, mut uploader) = (source.into(), Uploader::connect(client, true).await?);
     let mut store = uploader.identify_store().await?;
-    uploader.is_partial = true;
     let plan = RestorePlan::create(source.open_files(&uploader.client, keys).await?)?;
+    let backups = plan.list_backup_versions(source.is_followed());
+    uploader.partial = backups.last().cloned();
+    let completion = RestoreCompletion { backups };
     check_import_budget(&uploader, &plan)?;
     let attempt = RestoreAttempt {
         uploader: &uploader,
@@ -149,6 +157,10 @@ pub async fn restore_backup(
             break;
         }
         let mut is_complete = !store.is_replaced_by(&later) && store.is_behind == later.is_behind;
+        if is_complete {
+            let receipt = uploader.client.finish_restore(&completion).await?;
+            summary.other_unfinished_restores = receipt.unfinished_count;
+        }
         if is_complete && store.is_behind {
             let result = accept_loss(&uploader.client, Some(store.id.clone())).await;
             // The advised `accept-loss` does not read the backup, and so would leave `config` valid.
@@ -165,9 +177,6 @@ pub async fn restore_backup(
         if !is_complete {
             store = later;
             continue;
-        }
-        if !summary.new_history {
-            uploader.client.finish_restore().await?;
         }
         // This is the last request, because it can revoke the token of `client`.
         if let Some(token_line) = &plan.token_line {

@@ -2,6 +2,8 @@
 
 use std::{collections::HashSet, sync::Arc};
 
+use nilhaven_api::BackupVersion;
+
 use crate::{
     ImportError,
     backup_file::{BackupFile, BackupReader, Entry, LineKind, parse_entry},
@@ -77,6 +79,23 @@ impl RestorePlan {
             token_line,
             entry_count,
         })
+    }
+
+    /// Returns the backups that the files contain. The last is that of all files together.
+    pub fn list_backup_versions(&self, is_followed: bool) -> Vec<BackupVersion> {
+        let files = self.files.iter().map(|verified| &verified.file);
+        let mut backups = Vec::from_iter(files.map(|file| BackupVersion {
+            backup_id: file.id.clone(),
+            version: 0,
+        }));
+        if is_followed {
+            // A follower appends files, and replaces the last one, whose audit log grows with each write.
+            let audit_head = (self.files.last()).and_then(|last| last.file.header.audit_head);
+            let sequence = audit_head.map_or(0, |head| head.sequence.min(u32::MAX.into()));
+            backups.truncate(1);
+            backups[0].version = (self.files.len() as u64) << 32 | sequence;
+        }
+        backups
     }
 
     /// Returns the files that have a line of `kind`, from the oldest.

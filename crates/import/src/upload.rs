@@ -103,7 +103,7 @@ pub(crate) struct Uploader {
     /// Whether the reports refill a store, which may be behind.
     pub is_restore: bool,
     /// See [`ReportBatchRequest::partial`].
-    pub is_partial: bool,
+    pub partial: Option<nilhaven_api::BackupVersion>,
     /// See [`nilhaven_api::NodeStatus::remaining_import_identifiers`]. It is read once.
     pub remaining_identifiers: Option<u64>,
     token_proof_key: Option<String>,
@@ -124,7 +124,7 @@ impl Uploader {
         Ok(Self {
             client,
             is_restore,
-            is_partial: false,
+            partial: None,
             staged_positions: None,
             remaining_identifiers: status.node.remaining_import_identifiers,
             token_proof_key: status.node.token_proof_key,
@@ -228,7 +228,7 @@ impl Uploader {
                 reports: reports.by_ref().take(indexes.len()).collect(),
                 allowance: Allowance::Import,
                 restore: self.is_restore,
-                partial: self.is_partial,
+                partial: self.partial.clone(),
                 token_proofs: token_proofs.by_ref().take(indexes.len()).collect(),
             };
             if unproven_count > 0 {

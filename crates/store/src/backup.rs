@@ -3,7 +3,9 @@
 use std::io;
 
 use itertools::Itertools;
-use nilhaven_api::{AuditEntry, AuditPosition, NormalizedIdentifier, PurgedRevision};
+use nilhaven_api::{
+    AuditEntry, AuditPosition, BackupVersion, NormalizedIdentifier, PurgedRevision,
+};
 use nilhaven_crypto::Token;
 
 use crate::codec::{decode, encode};
@@ -15,6 +17,7 @@ use crate::storage::audit_restore::RestoredAuditEntry;
 use crate::storage::dispute_backup::SavedDispute;
 use crate::storage::restored_reports::RestoredReport;
 use crate::storage::state::State;
+use crate::storage::unfinished_restores::{RestoreId, UnfinishedRestores};
 use crate::store::Store;
 
 /// The canonical form of each device that a report has in another one, and its token.
@@ -82,32 +85,54 @@ impl Store {
     pub async fn restore_part(
         &self,
         reports: Vec<RestoredReport>,
+        backup: &BackupVersion,
     ) -> Result<Vec<SaveOutcome>, StoreError> {
-        self.write_restored_reports(reports, Operation::RestorePart)
+        let id = RestoreId::from(backup);
+        self.write_restored_reports(reports, |restored| Operation::RestorePart(restored, id))
             .await
     }
 
-    /// Ends the effect of [`Self::restore_part`] on the levels. Repeating the call is safe.
-    pub async fn finish_restore(&self) -> Result<(), StoreError> {
-        // The node then has every acknowledged part.
-        self.read_records(|_| Ok(())).await?;
-        if self.is_restore_unfinished() {
-            self.write_operation(Operation::FinishRestore).await?;
+    /// Ends the effect of [`Self::restore_part`] for `backups`, and returns the number of other backups for which
+    /// it lasts. Repeating the call is safe.
+    pub async fn finish_restore(&self, backups: &[BackupVersion]) -> Result<u64, StoreError> {
+        let completed_ids = backups.iter().map(RestoreId::from).collect();
+        self.end_restores(Some(completed_ids)).await
+    }
+
+    /// Like [`Self::finish_restore`]. `None` stands for every backup.
+    pub(crate) async fn end_restores(
+        &self,
+        completed_ids: Option<Vec<RestoreId>>,
+    ) -> Result<u64, StoreError> {
+        let restores = self.read_unfinished_restores().await?;
+        let mut remaining = restores.clone();
+        remaining.end_restores(completed_ids.as_deref());
+        if remaining != restores {
+            let operations = vec![Operation::FinishRestores(completed_ids)];
+            self.write_restored_rows(operations, true).await?;
+            remaining = self.read_unfinished_restores().await?;
         }
-        Ok(())
+        Ok(remaining.count_restores() as u64)
+    }
+
+    /// The result reflects every write acknowledged before the call.
+    async fn read_unfinished_restores(&self) -> Result<UnfinishedRestores, StoreError> {
+        self.read_records(|_| Ok(())).await?;
+        let machine = &self.inner.node.get_replica()?.storage.machine;
+        Ok(machine.inspect_progress(|progress| progress.unfinished_restores.clone()))
     }
 
     /// Returns whether this node's state awaits [`Self::finish_restore`].
     pub fn is_restore_unfinished(&self) -> bool {
         (self.inner.node.get_replica()).is_ok_and(|replica| {
-            (replica.storage.machine).inspect_progress(|progress| progress.is_restore_unfinished)
+            (replica.storage.machine).inspect_progress(|progress| progress.is_restore_unfinished())
         })
     }
 
     async fn write_restored_reports(
         &self,
         reports: Vec<RestoredReport>,
-        create_operation: fn(RestoredReport) -> Operation,
+        create_operation: impl Fn(RestoredReport) -> Operation,
     ) -> Result<Vec<SaveOutcome>, StoreError> {
         (reports.iter().enumerate())
             .try_for_each(|(position, restored)| restored.report.validate(position))?;

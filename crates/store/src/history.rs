@@ -129,10 +129,10 @@ impl Store {
 
     /// Starts a new history from the present contents of a store that is behind, and returns `true`
     /// once the write gate has passed it and the fence has stored it.
-    /// Returns `false` if the store is not behind, after [`Self::finish_restore`].
+    /// Returns `false` if the store is not behind. Either way, unfinished restores then count as they are.
     ///
     /// With `expected_founder`, it changes no store with another [`HistoryIdentity::generation_founder`],
-    /// and returns whether that generation is current. The caller's runtime needs a timer.
+    /// ends no unfinished restore, and returns whether that generation is current. The caller's runtime needs a timer.
     pub async fn accept_loss(&self, expected_founder: Option<u64>) -> Result<bool, StoreError> {
         let node = &self.inner.node;
         let _ = node.wait_for_history_check().await;
@@ -147,14 +147,15 @@ impl Store {
         if expected_founder.is_some_and(|expected| expected != founder) {
             return Ok(false);
         }
+        if expected_founder.is_none() {
+            self.end_restores(None).await?;
+        }
         if is_behind {
             self.run_on_store_thread(|node| async move { replay_group_copies(&node).await })
                 .await?;
             self.wait_for_restored_levels().await?;
             self.run_on_store_thread(|node| async move { start_history(&node, founder).await })
                 .await?;
-        } else {
-            self.finish_restore().await?;
         }
         // Until the aggregators have a witness of the new history, the old one can continue.
         if is_behind || node.history.may_be_unpublished(get_epoch(node)?) {

@@ -34,7 +34,7 @@ impl ImportVolume {
     ) -> bool {
         let counts = operations.map(|operation| match operation {
             Operation::Save(report) => report.tokens.len(),
-            Operation::Restore(restored) | Operation::RestorePart(restored) => {
+            Operation::Restore(restored) | Operation::RestorePart(restored, _) => {
                 restored.report.tokens.len()
             }
             _ => 0,

@@ -147,7 +147,7 @@ impl Store {
     pub async fn read_changes(&self, limit: usize) -> Result<Changes, StoreError> {
         let current = self.inner.node.get_replica()?.storage.machine.get_current();
         if current.progress.get_usable_scorer().is_none()
-            || current.progress.is_restore_unfinished
+            || current.progress.is_restore_unfinished()
             || current.state.has_expiry_backlog()
             || !(self.inner.node.expiry_check).has_required_age(&current.progress)
         {

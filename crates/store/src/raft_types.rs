@@ -23,6 +23,7 @@ use crate::storage::restored_reports::RestoredReport;
 use crate::storage::scoring_queue::AnswerBatch;
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::shards::{BuildId, ShardLabel};
+use crate::storage::unfinished_restores::RestoreId;
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -212,9 +213,10 @@ pub(crate) enum Operation {
     ChangeApproval(Approval),
     /// Repeats the purge of a backup, also for an unknown ID, unless the report is newer.
     RestorePurge(PurgedRevision),
-    /// Like [`Self::Restore`], but if it changes a report, the store gives no levels until [`Self::FinishRestore`].
-    RestorePart(RestoredReport),
-    FinishRestore,
+    /// Like [`Self::Restore`], but if it changes a report, the store gives no levels until [`Self::FinishRestores`].
+    RestorePart(RestoredReport, RestoreId),
+    /// Ends the restores of these backups, or with `None` of all.
+    FinishRestores(Option<Vec<RestoreId>>),
 }
 
 impl Operation {
@@ -222,7 +224,7 @@ impl Operation {
     pub(crate) fn get_saved_report(&self) -> Option<&StoredReport> {
         match self {
             Self::Save(report) | Self::Stage(report) => Some(report),
-            Self::Restore(restored) | Self::RestorePart(restored) => Some(&restored.report),
+            Self::Restore(restored) | Self::RestorePart(restored, _) => Some(&restored.report),
             _ => None,
         }
     }
@@ -233,8 +235,8 @@ impl Operation {
             | Self::Stage(report)
             | Self::Amend(report)
             | Self::Retokenize(report) => report.estimate_bytes(),
-            Self::Restore(restored) | Self::RestorePart(restored) => {
-                restored.report.estimate_bytes() + 12
+            Self::Restore(restored) | Self::RestorePart(restored, _) => {
+                restored.report.estimate_bytes() + 32
             }
             Self::Retract { report_id } => report_id.len() + 4,
             Self::Purge { report_id, .. } => report_id.len() + 24,

@@ -59,7 +59,7 @@ impl Operation {
                 let rows = Rows::Report(&report.content.report_id);
                 (Witnessed, Copy::Report, rows)
             }
-            Self::Restore(restored) | Self::RestorePart(restored) => {
+            Self::Restore(restored) | Self::RestorePart(restored, _) => {
                 let rows = Rows::Report(&restored.report.content.report_id);
                 (Witnessed, Copy::Report, rows)
             }
@@ -121,7 +121,7 @@ impl Operation {
             Self::ChangeApiToken(_) => (Replicated, Copy::Nothing, Rows::ApiTokens),
             Self::RestoreServiceLevel { .. } => (Replicated, Copy::Nothing, Rows::ServiceLevels),
             Self::RestoreAuditEntry(_) => (Witnessed, Copy::Operation, Rows::AuditLog),
-            Self::Barrier | Self::FinishRestore => (Witnessed, Copy::Nothing, Rows::Nothing),
+            Self::Barrier | Self::FinishRestores(_) => (Witnessed, Copy::Nothing, Rows::Nothing),
             Self::RaiseEpoch(_)
             | Self::StartHistory
             | Self::RequestSweep

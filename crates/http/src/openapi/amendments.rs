@@ -133,7 +133,12 @@ pub(super) fn build_schemas() -> Value {
     json!({
         "RetractionRestore": describe_request(retractions, &["purges"]),
         "PurgedRevision": describe_request(purge, &["history"]),
-        "RestoreCompletion": describe_request(json!({}), &[]),
+        "BackupVersion": describe_request(json!({
+            "backup_id": {"type": "string", "description": "Any text that no other backup has."},
+            "version": {"type": "integer", "minimum": 0, "description": "A version of the backup contains all lower ones."},
+        }), &[]),
+        "RestoreCompletion": describe_request(json!({"backups": describe_array("BackupVersion")}), &[]),
+        "RestoreCompletionReceipt": describe_object(json!({"unfinished_count": {"type": "integer"}}), &[]),
         "RebuildDetails": describe_object(rebuild_details, &[]),
         "RetractionRestoreReceipt": describe_object(retracted, &[]),
         "ServiceLevel": describe_request(service_level, &[]),

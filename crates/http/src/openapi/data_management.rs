@@ -85,8 +85,8 @@ pub(super) fn build_paths() -> Value {
         .with_body("RestoreCompletion")
         .with_json(
             200,
-            "The member counts in verdicts again.",
-            "RestoreCompletion",
+            "The member counts in verdicts again, unless `unfinished_count` other restores have not ended.",
+            "RestoreCompletionReceipt",
         )
         .with_problems(&[NotSaved]);
     let confirm_time = Operation::new("confirmTime", "Confirm that the wall clocks are right")

@@ -294,7 +294,7 @@ fn build_report_schemas() -> Value {
         ]),
         "allowance": allow_null(describe_enum(&[Allowance::Live, Allowance::Import])),
         "restore": {"type": ["boolean", "null"], "description": "Also accept identifiers that only an earlier release accepted."},
-        "partial": {"type": ["boolean", "null"], "description": "With `restore` and the scope `admin`: once a report has changed, verdicts omit the member until `finishRestore`."},
+        "partial": {"oneOf": [reference_schema("BackupVersion"), {"type": "null"}], "description": "With `restore` and the scope `admin`: once a report has changed, verdicts omit the member until `finishRestore` names this backup."},
         "token_proofs": {
             "type": ["array", "null"], "items": {"type": "string"},
             "description": "With `restore`, the export's string for each report. A proven token needs no OPRF.",

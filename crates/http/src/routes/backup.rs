@@ -3,7 +3,8 @@
 use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BODY_BYTES, MAX_PAGE_AUDIT_ENTRIES};
 use nilhaven_api::{
     ApprovalAction, AuditAction, AuditRestore, AuditRestoreReceipt, BACKUP_VERSION,
-    BackupCheckReceipt, FieldError, ProblemCode, RestoreCompletion, Scope,
+    BackupCheckReceipt, FieldError, ProblemCode, RestoreCompletion, RestoreCompletionReceipt,
+    Scope,
 };
 
 use super::authorization::{GuardedBody, Requester};
@@ -77,9 +78,12 @@ pub(super) async fn finish_restore(
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let completion: RestoreCompletion = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    caller.check_restore_access(backend).await?;
     caller.audit(AuditAction::Restore).record(backend).await?;
-    backend.finish_restore().await?;
-    Ok(create_json_response(&completion))
+    let unfinished_count = backend.finish_restore(completion).await?;
+    Ok(create_json_response(&RestoreCompletionReceipt {
+        unfinished_count,
+    }))
 }
 
 pub(super) async fn check_backup(

@@ -119,10 +119,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
             let detail = "restoring an amended report needs a token with the scope `report`";
             return Err(Rejection::new(ProblemCode::Forbidden, detail));
         }
-        if batch.partial && !batch.restore {
+        if batch.partial.is_some() && !batch.restore {
             return Err(FieldError::new("partial", "expected only with `restore`").into());
         }
-        if batch.partial && !caller.scopes.permits(Scope::Admin) {
+        if batch.partial.is_some() && !caller.scopes.permits(Scope::Admin) {
             let detail = "a batch with `partial` needs a token with the scope `admin`";
             return Err(Rejection::new(ProblemCode::Forbidden, detail));
         }
@@ -134,7 +134,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
         // A restored first revision can replace a purge, so without the scope `report` it is a plain save.
         let restored_proofs =
-            (batch.restore && has_report_scope).then_some((token_proofs, batch.partial));
+            (batch.restore && has_report_scope).then_some((token_proofs, batch.partial.take()));
         let action = match batch.restore {
             true => AuditAction::Restore,
             false => AuditAction::Save,
@@ -200,19 +200,19 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
     }
 
-    /// `restored_proofs` is `None` unless the reports come from a backup. It also says whether the batch is partial.
+    /// `restored_proofs` is `None` unless the reports come from a backup. It also has the batch's `partial`.
     async fn save_valid_reports(
         &self,
         reports: Vec<ValidReport>,
         allowance: Allowance,
-        restored_proofs: Option<(Vec<String>, bool)>,
+        restored_proofs: Option<(Vec<String>, Option<nilhaven_api::BackupVersion>)>,
     ) -> Result<Vec<ReportReceipt>, Rejection> {
         let report_ids = list_report_ids(&reports);
         let write = async {
             match restored_proofs {
-                Some((proofs, is_partial)) => {
+                Some((proofs, partial)) => {
                     self.backend
-                        .restore_reports(reports, proofs, is_partial, allowance)
+                        .restore_reports(reports, proofs, partial, allowance)
                         .await
                 }
                 None => self.backend.save_reports(reports, allowance).await,
@@ -435,6 +435,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         saved.truncate(limit);
         let entry = caller
             .audit(AuditAction::Search)
+            .with_unverified(parse_flag(uri, "unverified")?)
             .with_reports(saved.iter().map(|saved| &saved.report_id));
         entry.record(&*self.backend).await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports searched");

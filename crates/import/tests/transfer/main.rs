@@ -78,7 +78,7 @@ async fn save_batch(
         return StatusCode::UNPROCESSABLE_ENTITY.into_response();
     }
     let mut member = member.lock();
-    member.is_restore_unfinished |= batch.partial;
+    member.is_restore_unfinished |= batch.partial.is_some();
     if batch
         .reports
         .iter()
@@ -235,9 +235,11 @@ async fn accept_loss(
     Ok(Json(LossAcceptanceReceipt { new_history }))
 }
 
-async fn finish_restore(State(member): State<SharedMember>) -> Json<RestoreCompletion> {
+async fn finish_restore(State(member): State<SharedMember>) -> Json<RestoreCompletionReceipt> {
     member.lock().is_restore_unfinished = false;
-    Json(RestoreCompletion {})
+    Json(RestoreCompletionReceipt {
+        unfinished_count: 0,
+    })
 }
 
 /// Returns pages of 700 IDs, or a permanent error if the store is behind.

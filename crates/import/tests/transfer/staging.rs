@@ -19,7 +19,7 @@ pub async fn stage_batch(
         allowance: Allowance::Import,
         restore: false,
         token_proofs: Vec::new(),
-        partial: false,
+        partial: None,
     };
     let response = save_batch(State(member.clone()), Json(batch)).await;
     if !response.status().is_success() {

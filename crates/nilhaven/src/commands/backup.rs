@@ -1,6 +1,6 @@
 //! `nilhaven backup` and `nilhaven restore`.
 
-use std::io::BufWriter;
+use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
 use anyhow::ensure;
@@ -10,12 +10,17 @@ use nilhaven_import::{
     BackupEncryption, BackupOptions, BackupSource, BackupSummary, FollowEvent, create_backup,
     follow_backup, restore_backup, write_backup,
 };
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::emulate_default_handler;
 
 use super::accept_loss::{NEW_HISTORY_MESSAGE, UNFINISHED_RESTORE_MESSAGE};
 use super::import::{UploadArgs, format_outcomes};
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
 use crate::standard_streams::{InputFile, is_standard_output};
+
+const INTERRUPTED_RESTORE_MESSAGE: &str = "the restore was interrupted; if it has changed a report, verdicts omit this member until you repeat it, or run `nilhaven accept-loss` to continue with the present reports";
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -139,6 +144,7 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         omits_disputes: args.without_disputes,
     };
     let concurrency = args.upload.concurrency.into();
+    warn_at_interrupt()?;
     let summary = block_on(async {
         let result = restore_backup(&client, source, keys.as_ref(), concurrency, on_progress).await;
         if result.is_err()
@@ -149,7 +155,14 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         }
         Ok(result?)
     })?;
-    let new_history = (summary.new_history).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
+    let is_counted = summary.other_unfinished_restores == 0;
+    if !is_counted {
+        eprintln!(
+            "warning: this backup is restored, but not another one: {UNFINISHED_RESTORE_MESSAGE}"
+        );
+    }
+    let new_history =
+        (summary.new_history && is_counted).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
     let disputes = match summary.disputes_skipped {
         true => "\ndisputes: not restored; review the reports that they had suspended",
         false => "",
@@ -181,6 +194,20 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         "the member has other content for {} outcomes, and keeps it",
         summary.outcome_conflicts
     );
+    Ok(())
+}
+
+/// Makes SIGINT and SIGTERM print a warning before they end the process. It needs no runtime,
+/// which is blocked while a restore verifies its files.
+fn warn_at_interrupt() -> std::io::Result<()> {
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    std::thread::spawn(move || {
+        for signal in signals.forever() {
+            // Unlike `eprintln!`, this does not panic if the signal has ended the reader of a pipe too.
+            let _ = writeln!(std::io::stderr(), "warning: {INTERRUPTED_RESTORE_MESSAGE}");
+            let _ = emulate_default_handler(signal);
+        }
+    });
     Ok(())
 }
 

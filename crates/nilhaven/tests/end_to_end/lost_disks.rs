@@ -1,15 +1,17 @@
 //! A member whose data directories are all empty or old.
 
 use std::fs;
-use std::process::Command;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::disputes::{open_dispute, wait_for_incoming};
 use crate::harness::{
-    RECOVERY_TOKEN, TIMEOUT, TestCluster, TestDirectory, build_command, build_query, build_report,
-    list_files, wait_until,
+    BackgroundProcess, EXECUTABLE, RECOVERY_TOKEN, TIMEOUT, TestCluster, TestDirectory,
+    build_command, build_query, build_report, list_files, wait_until,
 };
 
 pub const MEMBER: &str = "m01";
@@ -563,6 +565,14 @@ fn restore_keeps_a_report_that_reuses_the_id_of_a_lost_one() {
     assert_eq!(report.json["identifiers"][0]["value"], "later-mule");
 }
 
+/// Returns a batch with `report`, as a restore of the file `backup_path` sends it.
+fn build_partial_batch(backup_path: &str, report: Value) -> String {
+    let bytes = fs::read(backup_path).unwrap();
+    let header = bytes.split_inclusive(|&byte| byte == b'\n').next().unwrap();
+    let partial = serde_json::json!({"backup_id": blake3::hash(header).to_string(), "version": 0});
+    serde_json::json!({"reports": [report], "restore": true, "partial": partial}).to_string()
+}
+
 #[test]
 fn verdicts_omit_a_current_member_from_its_first_restored_report_until_the_restore_ends() {
     let cluster = TestCluster::start();
@@ -572,10 +582,8 @@ fn verdicts_omit_a_current_member_from_its_first_restored_report_until_the_resto
     run_command(&cluster, &["backup", &backup]).unwrap();
     cluster.wait_for_coverage(NODES[0]);
     let restore_part = |report_id: &str, device: &str| {
-        let report = build_report(report_id, &[device]);
-        let batch = serde_json::json!({"reports": [report], "restore": true, "partial": true});
-        let response =
-            cluster.send_until_available(NODES[1], "POST", "/v1/reports/batch", &batch.to_string());
+        let batch = build_partial_batch(&backup, build_report(report_id, &[device]));
+        let response = cluster.send_until_available(NODES[1], "POST", "/v1/reports/batch", &batch);
         assert_eq!(response.status, 200, "{response:?}");
     };
     let wait_for_complete_flag = |device: &str| {
@@ -651,23 +659,46 @@ fn restore_with_a_submit_token_does_not_revive_a_purged_report() {
     assert_eq!(get_report().json["state"], "live");
 }
 
-/// See journal/bugs/restore-ends-omission-of-another.md.
 #[test]
-#[should_panic(expected = "the restore of another backup has ended the omission")]
-fn known_issue_restore_ends_the_omission_of_an_interrupted_restore() {
-    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
-    let directory = TestDirectory::create();
-    let backup = directory.join("backup").display().to_string();
-    cluster.save_report(NODES[0], "case-0", &["earlier-mule"]);
-    run_command(&cluster, &["backup", &backup]).unwrap();
-    let report = build_report("case-1", &["mule"]);
-    let batch = serde_json::json!({"reports": [report], "restore": true, "partial": true});
-    cluster.send_until_available(NODES[0], "POST", "/v1/reports/batch", &batch.to_string());
-    let is_unfinished = || get_store_status(&cluster, NODES[0])["restore_unfinished"] == true;
-    assert!(is_unfinished());
-    run_command(&cluster, &["restore", &backup]).unwrap();
-    assert!(
-        is_unfinished(),
-        "the restore of another backup has ended the omission"
+fn restore_does_not_end_the_omission_of_an_interrupted_restore() {
+    for is_behind in [false, true] {
+        let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+        let directory = TestDirectory::create();
+        let [backup, interrupted] =
+            ["backup", "interrupted"].map(|name| directory.join(name).display().to_string());
+        cluster.save_report(NODES[0], "case-0", &["earlier-mule"]);
+        for path in [&backup, &interrupted] {
+            run_command(&cluster, &["backup", path]).unwrap();
+        }
+        if is_behind {
+            replace_directories(&cluster);
+            wait_for_cause(&cluster, BEHIND);
+        }
+        let batch = build_partial_batch(&interrupted, build_report("case-1", &["mule"]));
+        cluster.send_until_available(NODES[0], "POST", "/v1/reports/batch", &batch);
+        let is_unfinished = || get_store_status(&cluster, NODES[0])["restore_unfinished"] == true;
+        let output = run_command(&cluster, &["restore", &backup]).unwrap();
+        assert!(is_unfinished(), "is_behind {is_behind}: {output}");
+        assert!(output.contains("verdicts omit this member"), "{output}");
+        assert!(!output.contains("counts again"), "{output}");
+        let metrics = cluster.send(NODES[0], "GET", "/metrics", "").text;
+        assert!(metrics.contains("nilhaven_replica_restore_unfinished 1"));
+        run_command(&cluster, &["restore", &interrupted]).unwrap();
+        assert!(!is_unfinished());
+    }
+}
+
+#[test]
+fn interrupted_restore_warns_of_the_omission() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let mut command = build_command(&["restore", EXECUTABLE, "--url", &url, "--token", "token"]);
+    let mut process = BackgroundProcess::spawn(command.stderr(Stdio::piped()));
+    let _connection = listener.accept().unwrap();
+    assert_eq!(
+        process.stop(Signal::INT).signal(),
+        Some(Signal::INT.as_raw())
     );
+    let output = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(output.contains("verdicts omit this member"), "{output}");
 }

@@ -361,22 +361,25 @@ impl MemberBackend for Node {
         &self,
         reports: Vec<ValidReport>,
         token_proofs: Vec<String>,
-        is_partial: bool,
+        partial: Option<nilhaven_api::BackupVersion>,
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         self.check_history_for_write(true).await?;
         (self.tokenize_and_restore(
             reports,
             &token_proofs,
-            is_partial,
+            partial,
             convert_allowance(allowance),
         ))
         .await
     }
 
-    async fn finish_restore(&self) -> Result<(), ReportError> {
-        self.check_history_for_write(false).await?;
-        (self.store.finish_restore().await).map_err(convert_write_error)
+    async fn finish_restore(
+        &self,
+        completion: nilhaven_api::RestoreCompletion,
+    ) -> Result<u64, ReportError> {
+        self.check_history_for_write(true).await?;
+        (self.store.finish_restore(&completion.backups).await).map_err(convert_write_error)
     }
 
     async fn prove_tokens(&self, saved: &[SavedReport]) -> Result<Vec<String>, Unavailable> {

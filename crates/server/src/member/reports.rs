@@ -51,7 +51,7 @@ impl Node {
         &self,
         reports: Vec<ValidReport>,
         token_proofs: &[String],
-        is_partial: bool,
+        partial: Option<nilhaven_api::BackupVersion>,
         allowance: Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         let write = |reports: Vec<StoredReport>| async move {
@@ -61,9 +61,9 @@ impl Node {
                 provenance: Provenance::split_token_proof(texts.next().map_or("", |text| text)).1,
             });
             let restored = Vec::from_iter(restored);
-            match is_partial {
-                true => self.store.restore_part(restored).await,
-                false => self.store.restore_reports(restored).await,
+            match &partial {
+                Some(backup) => self.store.restore_part(restored, backup).await,
+                None => self.store.restore_reports(restored).await,
             }
         };
         self.tokenize_and_write(reports, token_proofs, allowance, write)

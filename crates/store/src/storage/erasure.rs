@@ -149,7 +149,7 @@ impl Transaction<'_> {
                 ..
             }) if report.content.revision == revision
                 && report.content.expires_at_ms == Some(expires_at_ms)
-                && !self.progress.is_restore_unfinished
+                && !self.progress.is_restore_unfinished()
                 && !self.is_report_suspended(&report)? =>
             {
                 self.erase_purged_report(&PurgedRevision {

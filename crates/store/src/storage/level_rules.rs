@@ -33,7 +33,7 @@ impl Progress {
 impl LevelRules {
     /// Returns `None` without [`Progress::get_usable_scorer`], and during a restore.
     pub(super) fn new(progress: &Progress, shards: &Shards) -> Option<Self> {
-        if progress.is_restore_unfinished {
+        if progress.is_restore_unfinished() {
             return None;
         }
         Some(Self {

@@ -59,6 +59,7 @@ mod tally;
 mod tests;
 pub(crate) mod timeline;
 mod transaction;
+pub(crate) mod unfinished_restores;
 mod write_behind;
 pub(crate) mod write_copies;
 pub(crate) mod write_monitor;

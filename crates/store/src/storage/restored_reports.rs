@@ -11,6 +11,7 @@ use super::amendment::ChecksumRow;
 use super::schema::{Record, create_checksum_key};
 use super::state::State;
 use super::transaction::Transaction;
+use super::unfinished_restores::RestoreId;
 use crate::codec::encode;
 use crate::report::{SaveOutcome, StoredReport};
 
@@ -72,17 +73,22 @@ impl Transaction<'_> {
         Ok(outcome)
     }
 
-    pub(super) fn restore_part(&mut self, restored: &RestoredReport) -> io::Result<SaveOutcome> {
+    pub(super) fn restore_part(
+        &mut self,
+        restored: &RestoredReport,
+        id: RestoreId,
+    ) -> io::Result<SaveOutcome> {
         let outcome = self.restore_report(restored)?;
         if matches!(outcome, SaveOutcome::Created | SaveOutcome::Amended) {
-            self.set_restore_unfinished(true);
+            self.are_rules_changed |= !self.progress.is_restore_unfinished();
+            self.progress.unfinished_restores.add_restore(id);
         }
         Ok(outcome)
     }
 
-    pub(super) fn set_restore_unfinished(&mut self, is_unfinished: bool) {
-        self.are_rules_changed |= self.progress.is_restore_unfinished != is_unfinished;
-        self.progress.is_restore_unfinished = is_unfinished;
+    pub(super) fn finish_restores(&mut self, completed_ids: Option<&[RestoreId]>) {
+        self.are_rules_changed |= self.progress.is_restore_unfinished();
+        (self.progress.unfinished_restores).end_restores(completed_ids);
     }
 
     /// Returns whether the revisions cannot decide between `saved`, which was written in `saved_history`, and

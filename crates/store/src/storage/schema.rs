@@ -100,12 +100,15 @@ pub(crate) struct Progress {
     /// an earlier release, which some replicas may have applied before their upgrade.
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
     pub write_history: u32,
-    /// Whether a restore has changed reports of a current store, and has not ended. The store then gives no levels.
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
-    pub is_restore_unfinished: bool,
+    pub unfinished_restores: super::unfinished_restores::UnfinishedRestores,
 }
 
 impl Progress {
+    pub(crate) fn is_restore_unfinished(&self) -> bool {
+        self.unfinished_restores.count_restores() > 0
+    }
+
     pub(crate) fn get_position(&self) -> LogPosition {
         let position = self
             .applied

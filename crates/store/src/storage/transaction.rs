@@ -198,9 +198,11 @@ impl<'a> Transaction<'a> {
         let apply_operation = |operation: &Operation| match operation {
             Operation::Save(report) => self.save_report(report, None).map(Outcome::Save),
             Operation::Restore(restored) => self.restore_report(restored).map(Outcome::Save),
-            Operation::RestorePart(restored) => self.restore_part(restored).map(Outcome::Save),
-            Operation::FinishRestore => {
-                self.set_restore_unfinished(false);
+            Operation::RestorePart(restored, id) => {
+                self.restore_part(restored, *id).map(Outcome::Save)
+            }
+            Operation::FinishRestores(completed_ids) => {
+                self.finish_restores(completed_ids.as_deref());
                 Ok(Outcome::Applied(true))
             }
             Operation::Stage(report) => self.stage_report(report).map(Outcome::Save),
@@ -312,7 +314,6 @@ impl<'a> Transaction<'a> {
             }
             Operation::StartHistory => {
                 self.progress.write_history = get_history_number(self.progress.epoch) as u32;
-                self.set_restore_unfinished(false);
                 self.drop_inherited_approvals()?;
                 Ok(Outcome::Applied(true))
             }
@@ -586,7 +587,7 @@ impl<'a> Transaction<'a> {
             .chain(tally_rows)
             .chain(self.pending_schedules.list_rows());
         // No lookup may see the first restored reports.
-        if self.are_rules_changed && self.progress.is_restore_unfinished {
+        if self.are_rules_changed && self.progress.is_restore_unfinished() {
             self.state.update_rules(&self.progress, &self.shards);
         }
         self.state.commit(rows, &changes, &self.progress)?;

@@ -27,7 +27,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             allowance: Allowance::Import,
             restore: false,
             token_proofs: Vec::new(),
-            partial: false,
+            partial: None,
         };
         let reports = self.validate_batch(batch).await?;
         let (report_ids, mut positions) = (list_report_ids(&reports), Vec::new());

@@ -106,7 +106,7 @@ const OPERATIONS: &[(&str, Source)] = &[
     ("Self::Compact", Procedure(Compact)),
     ("Self::DiscardShards", SCORING),
     ("Self::Dispute", Write(OpenDispute)),
-    ("Self::FinishRestore", Procedure(RestoreIntoCurrentStore)),
+    ("Self::FinishRestores", Procedure(RestoreIntoCurrentStore)),
     ("Self::MergeStatistics", Write(RecordOutcome)),
     ("Self::PruneAudit", Write(PruneAudit)),
     ("Self::Purge", Write(Purge)),

@@ -104,11 +104,16 @@ async fn restored_purge_spares_only_a_report_that_it_has_not_seen() {
 #[tokio::test]
 async fn purge_skips_every_report_until_a_restore_has_finished() {
     let mut machine = Machine::new().await;
+    let backup = nilhaven_api::BackupVersion {
+        backup_id: "backup".to_owned(),
+        version: 0,
+    };
     machine.apply_operation(Operation::RestorePart(
         create_revision(1, Some(PAST_MS)).into(),
+        (&backup).into(),
     ));
     assert_eq!(machine.apply_operation(create_purge(1, PAST_MS)), SKIPPED);
-    machine.apply_operation(Operation::FinishRestore);
+    machine.apply_operation(Operation::FinishRestores(None));
     assert_ne!(machine.apply_operation(create_purge(1, PAST_MS)), SKIPPED);
 }
 
