@@ -20,8 +20,8 @@ The design avoids three properties of the JDK 17 HTTP client:
 - The future of `sendAsync` completes in the common pool, which the application may fill. The client takes the response from its own body
   subscriber instead. Connection errors still pass through that pool, and the probes cover them.
 - The request timeout ends with the response's header. The call cancels its attempts itself.
-- It cannot be closed, so replacing dead connections leaves a thread behind until a garbage collection. At most 8 replaced clients per node may
-  wait for one, and a client that never got a response is not replaced.
+- It cannot be closed, so replacing dead connections leaves a thread behind until a garbage collection. Replacements [become rarer](../bugs/java-stops-replacing-connections.md)
+  while many wait for one, and a client that never got a response is not replaced.
 
 ## Measurement
 

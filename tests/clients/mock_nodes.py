@@ -15,6 +15,7 @@ class Reply:
     status: int
     body: object
     headers: dict = field(default_factory=dict)
+    delay_s: float = 0
 
 
 @dataclass
@@ -44,6 +45,7 @@ class Handler(BaseHTTPRequestHandler):
         elif isinstance(reply, bytes):
             self.wfile.write(reply)
         else:
+            group.is_stopped.wait(reply.delay_s)
             self.send_reply(reply)
 
     do_GET = do_POST = do_PUT = do_DELETE = answer_request

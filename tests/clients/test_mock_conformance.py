@@ -4,6 +4,7 @@ import socket
 import ssl
 import subprocess
 import time
+from dataclasses import replace
 from datetime import datetime
 from uuid import RFC_4122, UUID
 
@@ -202,6 +203,20 @@ def test_a_query_at_a_paused_node_is_hedged(driver, start_nodes, trigger):
 def test_a_report_at_a_paused_node_is_hedged(driver, start_nodes):
     start_nodes(PAUSE, CREATED, hedge_delay_ms=50)
     assert driver.run_operation("save_report", **REPORT) == "created"
+
+
+def test_an_inquiry_is_not_hedged_while_its_node_may_await_members(driver, start_nodes):
+    slow_reply = replace(create_problem(403, "details_disabled"), delay_s=0.5)
+    group = start_nodes(slow_reply, hedge_delay_ms=50)
+    driver.expect_error("details_disabled", "get_flag_details", **QUERY["identifiers"][0])
+    assert len(group.requests) == 1
+
+
+def test_a_report_with_the_largest_amount_is_read(driver, start_nodes):
+    amount = {"amount_minor": 2**64 - 1, "currency": "EUR"}
+    start_nodes(Reply(200, REPORT | amount | {"revision": 1, "state": "live"}))
+    report = driver.run_operation("get_report", report_id="case-1")
+    assert report["amount_minor"] == (2**63 if driver.language == "java" else 2**64) - 1
 
 
 @pytest.mark.parametrize(

@@ -264,8 +264,10 @@ impl Client {
         mut request: Request<'_>,
     ) -> Result<T, ClientError> {
         request.reason = self.reason.clone();
+        let mut policy = self.report_policy;
+        policy.hedge_delay = policy.hedge_delay.max(request.min_hedge_delay);
         let options = CallOptions {
-            policy: self.report_policy,
+            policy,
             is_query: false,
             provisional_retries: 0,
             preferred_node: None,

@@ -1,5 +1,7 @@
 //! The calls that open, read and decide disputes, and that for the details of a flag.
 
+use std::time::Duration;
+
 use nilhaven_api::{
     Decision, DecisionRequest, Dispute, DisputePage, DisputeRequest, FieldError, FlagDetails,
     FlagDetailsRequest, Identifier, IncomingDispute, validate_dispute_id,
@@ -9,6 +11,9 @@ use reqwest::Method;
 use crate::request::Request;
 use crate::{Client, ClientError};
 
+/// A node awaits the members' flag details for 8 s, and each attempt spends one of the day's inquiries.
+const MIN_INQUIRY_HEDGE_DELAY: Duration = Duration::from_secs(9);
+
 impl Client {
     /// Counts the flaggers of `identifier` by category and recency. It takes about a second, and needs every member.
     pub async fn get_flag_details(
@@ -16,8 +21,9 @@ impl Client {
         identifier: Identifier,
     ) -> Result<FlagDetails, ClientError> {
         let body = FlagDetailsRequest { identifier };
-        self.execute(Request::new(Method::POST, "v1/flag-details").with_json(&body))
-            .await
+        let mut request = Request::new(Method::POST, "v1/flag-details").with_json(&body);
+        request.min_hedge_delay = MIN_INQUIRY_HEDGE_DELAY;
+        self.execute(request).await
     }
 
     /// Asks every member that flags the identifier to review its reports. Repeating the call is safe.

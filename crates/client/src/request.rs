@@ -1,6 +1,6 @@
 //! The routes of the API, as values that can be sent any number of times.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nilhaven_api::{QueryRequest, ReportBatchRequest, ReportRequest, validate_report_id};
@@ -19,6 +19,8 @@ pub(crate) struct Request<'a> {
     pub reason: Option<Arc<str>>,
     /// The number of `results` in a node's answer to a batch.
     pub result_count: Option<usize>,
+    /// The time that a healthy node may take, if that exceeds the usual hedge delay.
+    pub min_hedge_delay: Duration,
 }
 
 impl<'a> Request<'a> {
@@ -31,6 +33,7 @@ impl<'a> Request<'a> {
             traceparent: None,
             reason: None,
             result_count: None,
+            min_hedge_delay: Duration::ZERO,
         }
     }
 

@@ -65,6 +65,8 @@ T = TypeVar("T")
 DEFAULT_QUERY_POLICY = RetryPolicy(timeout_s=1.0, attempt_timeout_s=0.3)
 # Long enough for the member's store to elect a new leader.
 DEFAULT_REPORT_POLICY = RetryPolicy(timeout_s=15.0, attempt_timeout_s=5.0, hedge_delay_s=2.0)
+# A node awaits the members' flag details for 8 s, and each attempt spends an inquiry.
+MIN_INQUIRY_TIMEOUT_S = 9.0
 # Any other value could fail the query. The node checks the format.
 SENDABLE_TRACEPARENT = re.compile("[!-~]{1,512}")
 
@@ -256,7 +258,10 @@ class AsyncClient:
     async def get_flag_details(self, identifier: Identifier) -> FlagDetails:
         """Count the flaggers of `identifier` by category and recency. It needs every member."""
         body = {"identifier": encode_identifiers([identifier])[0]}
-        return await self._execute(Request("POST", "/v1/flag-details", decode_flag_details, body))
+        request = Request("POST", "/v1/flag-details", decode_flag_details, body)
+        attempt_timeout_s = max(self._report_policy.attempt_timeout_s, MIN_INQUIRY_TIMEOUT_S)
+        policy = RetryPolicy(self._report_policy.timeout_s, attempt_timeout_s)
+        return await self._execute(request, policy)
 
     async def open_dispute(
         self, dispute_id: str, identifier: Identifier, *, review_period_s: int | None = None
@@ -385,10 +390,10 @@ class AsyncClient:
             return headers
         return create_authorization(self._read_token()) | (headers or {})
 
-    async def _execute(self, request: Request[T]) -> T:
+    async def _execute(self, request: Request[T], policy: RetryPolicy | None = None) -> T:
         request = replace(request, headers=self._add_token(create_reason_headers()))
         pool = await self._pools.get_pool()
-        return await pool.execute(request, self._report_policy)
+        return await pool.execute(request, policy or self._report_policy)
 
     async def _fetch_disputes(
         self, path: str, parameters: dict[str, str], decode: Callable[[JsonObject], T]

@@ -23,7 +23,7 @@ final class DisputeRequests {
 
     static Request<FlagDetails> forDetails(Identifier identifier) {
         JsonObject body = JsonObject.EMPTY.with("identifier", Requests.encodeIdentifier(identifier));
-        return Request.of("POST", "/v1/flag-details", body, DisputeRequests::decodeDetails);
+        return Request.of("POST", Request.DETAILS_PATH, body, DisputeRequests::decodeDetails);
     }
 
     static Request<Dispute> forRead(String disputeId) {

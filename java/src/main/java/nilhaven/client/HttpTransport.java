@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
@@ -21,22 +22,28 @@ import javax.net.ssl.SSLHandshakeException;
 final class HttpTransport implements Transport {
     /** Limits the handshakes that a client causes at a node that is only slow. */
     private static final long MIN_RESET_INTERVAL = 5 * Durations.SECOND;
-    /** In JDK 17, an HTTP client keeps its thread and its idle connections until it is garbage collected. */
-    private static final int MAX_RETIRED_CLIENTS = 8;
+    /**
+     * In JDK 17, an HTTP client keeps its thread and its idle connections until it is garbage collected, which can take
+     * days. So this many retired clients lengthen the interval by {@link #MIN_RESET_INTERVAL}.
+     */
+    private static final int RETIRED_CLIENTS_PER_INTERVAL = 16;
     private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,9}");
 
     private final String url;
+    private final LongSupplier clock;
     private final HttpClient.Builder clientBuilder;
     private final List<WeakReference<HttpClient>> retiredClients = new ArrayList<>();
     private volatile String authorization;
     /** Null once closed. */
     private HttpClient client;
     private boolean mayHaveIdleConnections;
-    private long resetAt = System.nanoTime() - MIN_RESET_INTERVAL;
+    private long resetAt;
 
-    /** A null {@code sslContext} selects the JVM's default. */
-    HttpTransport(String url, String token, SSLContext sslContext, Executor executor) {
+    /** A null {@code sslContext} selects the JVM's default. {@code clock} gives nanoseconds. */
+    HttpTransport(String url, String token, SSLContext sslContext, Executor executor, LongSupplier clock) {
         this.url = url;
+        this.clock = clock;
+        resetAt = clock.getAsLong() - MIN_RESET_INTERVAL;
         setToken(token);
         // Plaintext identifiers go only to the configured nodes.
         clientBuilder = HttpClient.newBuilder()
@@ -77,11 +84,11 @@ final class HttpTransport implements Transport {
     @Override
     public synchronized void resetConnections() {
         retiredClients.removeIf(reference -> reference.refersTo(null));
-        boolean isDue = mayHaveIdleConnections && System.nanoTime() - resetAt >= MIN_RESET_INTERVAL;
-        if (client == null || !isDue || retiredClients.size() == MAX_RETIRED_CLIENTS) {
+        long interval = MIN_RESET_INTERVAL * (1 + retiredClients.size() / RETIRED_CLIENTS_PER_INTERVAL);
+        if (client == null || !mayHaveIdleConnections || clock.getAsLong() - resetAt < interval) {
             return;
         }
-        resetAt = System.nanoTime();
+        resetAt = clock.getAsLong();
         try {
             HttpClient replacement = clientBuilder.build();
             retiredClients.add(new WeakReference<>(client));

@@ -46,7 +46,7 @@ public final class NilhavenClient implements AutoCloseable {
         isClosed = new AtomicBoolean();
         reason = null;
         transports = settings.urls.stream()
-                .map(url -> new HttpTransport(url, settings.token, settings.sslContext, workers))
+                .map(url -> new HttpTransport(url, settings.token, settings.sslContext, workers, System::nanoTime))
                 .toList();
         // Short-lived processes would otherwise all use the first node.
         int firstIndex = ThreadLocalRandom.current().nextInt(transports.size());
@@ -395,7 +395,11 @@ public final class NilhavenClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> startCall(Request<T> request) {
-        RetryPolicy policy = request.isQuery() ? queryPolicy : reportPolicy;
+        RetryPolicy policy = switch (request.path()) {
+            case Request.QUERY_PATH -> queryPolicy;
+            case Request.DETAILS_PATH -> reportPolicy.adaptToInquiry();
+            default -> reportPolicy;
+        };
         CompletableFuture<T> call;
         synchronized (calls) {
             if (isClosed.get()) {

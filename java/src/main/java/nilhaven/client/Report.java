@@ -8,7 +8,7 @@ import java.util.Objects;
  * A fraud report. The last four components are optional, and null if absent.
  *
  * @param reportId the caller's reference, which makes a retry count once
- * @param amountMinor the loss, in minor units of {@code currency}
+ * @param amountMinor the loss, in minor units of {@code currency}; one above {@link Long#MAX_VALUE} is read as that
  * @param level the report's own level, from 1 to 4; without it, the member's scorer decides
  */
 public record Report(

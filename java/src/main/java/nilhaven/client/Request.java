@@ -21,6 +21,7 @@ record Request<T>(
         Function<JsonObject, T> decoder,
         UUID queryId) {
     static final String QUERY_PATH = "/v1/verdicts";
+    static final String DETAILS_PATH = "/v1/flag-details";
     /** Only the status of its response is read. */
     static final Request<JsonObject> PROBE = of("GET", "/readyz", null, Function.identity());
 

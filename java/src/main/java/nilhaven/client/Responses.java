@@ -63,7 +63,7 @@ final class Responses {
                 body.getList("identifiers", Responses::decodeIdentifier),
                 body.getEnum("category", Category.class),
                 Instant.parse(body.getString("confirmed_at")),
-                body.has("amount_minor") ? body.get("amount_minor", Long.class) : null,
+                body.has("amount_minor") ? body.get("amount_minor", Number.class).longValue() : null,
                 body.getStringOrNull("currency"),
                 body.has("expires_at") ? Instant.parse(body.getString("expires_at")) : null,
                 body.has("level") ? body.getInt("level") : null);

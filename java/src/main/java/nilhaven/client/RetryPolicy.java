@@ -1,6 +1,8 @@
 package nilhaven.client;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The timing of the attempts of one call.
@@ -13,6 +15,8 @@ public record RetryPolicy(Duration timeout, Duration hedgeDelay) {
     public static final RetryPolicy FOR_QUERIES = new RetryPolicy(Duration.ofSeconds(1), Duration.ofMillis(220));
     /** An acknowledgement takes up to 1.5 s, and the timeout allows for a leader election. */
     public static final RetryPolicy FOR_REPORTS = new RetryPolicy(Duration.ofSeconds(15), Duration.ofSeconds(2));
+    /** A node awaits the members' flag details for 8 s, and each attempt spends one of the day's inquiries. */
+    private static final Duration MIN_INQUIRY_HEDGE_DELAY = Duration.ofSeconds(9);
 
     public RetryPolicy {
         Durations.requirePositive(timeout, "timeout");
@@ -21,5 +25,9 @@ public record RetryPolicy(Duration timeout, Duration hedgeDelay) {
 
     public RetryPolicy withTimeout(Duration timeout) {
         return new RetryPolicy(timeout, hedgeDelay);
+    }
+
+    RetryPolicy adaptToInquiry() {
+        return new RetryPolicy(timeout, Collections.max(List.of(hedgeDelay, MIN_INQUIRY_HEDGE_DELAY)));
     }
 }

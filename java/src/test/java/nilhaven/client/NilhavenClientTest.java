@@ -2,6 +2,7 @@ package nilhaven.client;
 
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertFalse;
+import static org.junit.Assert.assertNotEquals;
 import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
 
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.After;
@@ -60,6 +62,27 @@ public final class NilhavenClientTest {
         release.complete(null);
         server.stop(0);
         threads.shutdownNow();
+    }
+
+    @Test(timeout = TIMEOUT_MS)
+    public void connectionsAreReplacedHoweverManyClientsAwaitCollection() {
+        List<Integer> clientPorts = Collections.synchronizedList(new ArrayList<>());
+        server.createContext("/readyz", exchange -> {
+            clientPorts.add(exchange.getRemoteAddress().getPort());
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        AtomicLong time = new AtomicLong();
+        String url = "http://127.0.0.1:" + server.getAddress().getPort();
+        HttpTransport transport = new HttpTransport(url, "token", null, threads, time::get);
+        for (int round = 0; round < 40; round++) {
+            transport.sendRequest(Request.PROBE).join();
+            time.addAndGet(60 * Durations.SECOND);
+            transport.resetConnections();
+        }
+        for (int round = 1; round < 40; round++) {
+            assertNotEquals("round " + round, clientPorts.get(round - 1), clientPorts.get(round));
+        }
     }
 
     /** Answers every retraction, and returns the values of their header {@code name}. */

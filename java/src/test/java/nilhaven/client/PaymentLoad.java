@@ -38,7 +38,9 @@ public final class PaymentLoad {
     private static Function<Query, CompletableFuture<QueryResponse>> createRetryingSender(
             List<String> urls, String token) {
         Executor workers = ThreadEventLoop.createWorkerPool();
-        List<HttpTransport> nodes = urls.stream().map(url -> new HttpTransport(url, token, null, workers)).toList();
+        List<HttpTransport> nodes = urls.stream()
+                .map(url -> new HttpTransport(url, token, null, workers, System::nanoTime))
+                .toList();
         AtomicInteger counter = new AtomicInteger();
         return query -> {
             Request<QueryResponse> request = Requests.forQuery(query);
