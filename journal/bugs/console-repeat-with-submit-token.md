@@ -7,5 +7,4 @@ although the conflict's `field` already said that only the time differs.
 
 **Fix.** It shows "Already saved" for that conflict, without the time.
 
-**Tests.** `test_resubmission_without_the_read_scope_is_a_duplicate`. `test_resubmission_without_the_read_scope_suggests_no_new_id` expected the error
-for this case, and now expects it from a node that cannot compare the reports.
+**Undone**, because that field [confirmed guesses](submit-token-probes-reports.md). `test_resubmission_without_the_read_scope_suggests_no_new_id` tests the message that the console shows instead.

@@ -13,7 +13,7 @@ Forwarding now has the same condition. Only the condition has a test, since the 
 
 **Cost.** After a reboot during an outage of all committees, unverified reads and revocations need `http.recovery_token`. A rebooted node that has never reached the aggregators forwards no query.
 
-**What remains.** Such a node accepts the token for status, signed manifests, their approval and attestation, which an operator needs to end that outage.
+**What remains.** Such a node accepts the token for status and signed manifests, which an operator needs to end that outage, but [no longer](revoked-token-attests-old-disk.md) for their approval or an attestation.
 A replaced machine that keeps running, or keeps its marker, and reaches no aggregator still accepts it for unverified reads. It has the inputs of an outage of the aggregators, in which revocations must work.
 
 **Tests.** `older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence`, and `without_aggregators_a_store_is_exported_only_as_unverified` on real processes.

@@ -4,6 +4,6 @@
 
 **Cause.** The route demanded the scope `report` only for revisions above 1, because a first revision could replace nothing. Since [provenances](../design/report-provenance.md), it can replace a purge.
 
-**Fix.** Without the scope `report`, such a batch is a plain save under the rules for stored reports. Refusing it would have broken `import --rebuild` with a `submit` token. The history is still not authenticated, so a `report` token can revive a purged ID.
+**Fix.** Without the scope `report`, such a batch is a plain save under the rules for stored reports. Refusing it would have broken `import --rebuild` with a `submit` token. The history is not authenticated, so that scope later [became `admin`](routes-need-less-than-their-effect.md).
 
-**Test.** `restore_with_a_submit_token_does_not_revive_a_purged_report`.
+**Test.** `restore_without_the_scope_admin_does_not_revive_a_purged_report`.

@@ -9,7 +9,7 @@ A bank's review requires single sign-on and mutual TLS. Neither may add 5 µs to
 | question | choice | rejected |
 |---|---|---|
 | How is a token checked? | As a JWT, by the provider's published keys, with `jsonwebtoken`. | Introspection: each new token would wait for the provider, and its outage would stop payments. |
-| By which time? | It must be valid by the node's wall clock and by the provider's `Date` header, continued on the boot clock. | The member's time range: aggregators have none, and a rebooted node that does not know the time would lock out the operator who must attest it. |
+| By which time? | It must be valid by the node's wall clock and by the consortium's time, if the node knows that. | The provider's `Date` header, which was used first: [providers omit it, and caches change it](../bugs/single-sign-on-rejects-real-providers.md). |
 | Where is a signature verified? | On the request's own thread, once. | On the background threads: under load they would delay every query of a client that has just renewed its token. |
 | How does the console sign in? | As a public client with PKCE, in the browser. | A session at the node: it would need a cookie, a client secret and replication. |
 | Is a client certificate needed in the handshake? | No, for each request with a token. | Yes: Kubernetes probes and most load balancers' checks have none. |

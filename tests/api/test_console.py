@@ -225,26 +225,7 @@ def test_resubmission_after_a_reload_is_a_duplicate(cluster, page):
     assert submit_report("d-5", "^Report ID: .*other content") == saved
 
 
-def test_resubmission_without_the_read_scope_is_a_duplicate(cluster, page):
-    node, form = cluster.members[1][0], page.locator("#report-form")
-    save_report(node, "case-repeat", "repeat@mail.net")
-    created = node.send_request("POST", "/v1/tokens", {"name": "repeat", "scopes": ["submit"]})
-    sign_in(page, node, token=created.json()["token"])
-    fill_identifier(form, "email", "other@mail.net")
-    fill_report_id(form, "case-repeat")
-    submit_until(form, "^Report ID: ")
-    fill_identifier(form, "email", "repeat@mail.net")
-    submit_until(form, "^Already saved")
-    expect(form.locator(".result")).not_to_contain_text("confirmed")
-
-
 def test_resubmission_without_the_read_scope_suggests_no_new_id(cluster, page):
-    def omit_comparison(route):
-        """Responds like a node that cannot read the saved report."""
-        response = route.fetch()
-        route.fulfill(response=response, body=response.text().replace("confirmed_at", "report_id"))
-
-    page.route("**/v1/reports", omit_comparison)
     node, form = cluster.members[1][0], page.locator("#report-form")
     save_report(node, "case-submit", "submit@mail.net")
     created = node.send_request("POST", "/v1/tokens", {"name": "intake", "scopes": ["submit"]})

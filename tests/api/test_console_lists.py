@@ -208,11 +208,11 @@ def test_flagged_queries_of_all_nodes_are_listed_and_explained(cluster, page):
 def test_lists_need_their_scopes(cluster, page):
     save_report(cluster.members[0][0], "scopes", "scopes@mail.net")
     node = cluster.members[0][0]
-    for scope in ["query", "read"]:
+    for scope in ["query", "read", "report"]:
         created = node.send_request("POST", "/v1/tokens", {"name": scope, "scopes": [scope]})
         sign_in(page, node, token=created.json()["token"])
         expect(page.locator("#flagged-queries")).to_contain_text("Not permitted")
-        expected = {"query": "Not permitted", "read": "scopes"}[scope]
+        expected = "scopes" if scope == "report" else "Not permitted"
         expect(page.locator("#recent-reports")).to_contain_text(expected)
         page.get_by_role("button", name="Sign out").click()
 

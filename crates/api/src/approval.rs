@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ApprovalAction {
-    /// Listing all reports, as an export or a backup does.
+    /// Listing reports, as an export or a backup does.
     Export,
     /// Purging expired reports.
     Purge,
     /// Creating or restoring a token with the scope `admin`.
     AdminToken,
-    /// Starting a new history, as a restore also does.
+    /// Starting a new history, or restoring a backup.
     AcceptLoss,
     /// Deleting entries of the audit log.
     PruneAudit,
@@ -72,7 +72,7 @@ impl ApprovalRequest {
 pub struct Approval {
     /// What is approved.
     pub grant: ApprovalRequest,
-    /// The token or user that sent the request.
+    /// The token or user that sent the request. In the store, a space and the user's `sub` can follow.
     pub approver: String,
 }
 
@@ -85,6 +85,15 @@ pub enum ApprovalOutcome {
     LimitReached,
     /// The same grant was applied before, and has since been withdrawn or replaced.
     Replaced,
+}
+
+/// The approvals of a store, some of which may have expired.
+#[derive(Debug, Clone, Default)]
+pub struct StoredApprovals {
+    /// Those whose withdrawal the store would have.
+    pub verified: Vec<Approval>,
+    /// Those that count again once the store has ruled out that its disks are old.
+    pub unverified: Vec<Approval>,
 }
 
 /// The answer to `GET /v1/approvals`.

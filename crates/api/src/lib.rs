@@ -38,7 +38,9 @@ pub use admin::{
     ApprovalReceipt, Attestation, Cover, DecisionRecord, Injection, ManifestApproval,
     ManifestReceipt,
 };
-pub use approval::{Approval, ApprovalAction, ApprovalList, ApprovalOutcome, ApprovalRequest};
+pub use approval::{
+    Approval, ApprovalAction, ApprovalList, ApprovalOutcome, ApprovalRequest, StoredApprovals,
+};
 pub use audit::{
     AuditAction, AuditChainError, AuditEntry, AuditEvent, AuditHash, AuditPage, AuditPosition,
     AuditPruning, AuditPruningReceipt, AuditQuery, REASON_HEADER,

@@ -73,27 +73,24 @@ function readAmount() {
   return { amount_minor: editing.report.amount_minor, currency: editing.report.currency };
 }
 
-/** Saves `report`, and returns the outcome and, if known, the saved `confirmed_at`, which defaults to now. */
+/** Saves `report`, and returns the outcome and the saved `confirmed_at`, which defaults to now. */
 async function saveReport(report, typedTime) {
   const sendReport = async (time) => {
     const body = { ...report, confirmed_at: time };
     return { ...(await callApi("POST", "/v1/reports", { body })), confirmed_at: time };
   };
-  let differsOnlyInTime;
   try {
     return await sendReport(new Date(typedTime || Date.now()).toISOString());
   } catch (error) {
     if (typedTime || error.code !== "report_id_conflict") throw error;
-    differsOnlyInTime = error.field === "confirmed_at";
   }
   // An earlier submission got its own default time. The node compares the rest of the content.
   const saved = await callApi("GET", getReportPath(report.report_id)).catch((error) => {
     if (error.code !== "forbidden") throw error;
-    if (differsOnlyInTime) return null;
     const cause = "a report with this ID is already saved, perhaps by your earlier submission; comparing them needs the scope read";
     throw new FieldError("report_id", cause);
   });
-  return saved ? sendReport(saved.confirmed_at) : { outcome: "duplicate" };
+  return sendReport(saved.confirmed_at);
 }
 
 async function amendReport(report) {

@@ -5,7 +5,8 @@
 #[path = "../tests/server/mock_provider.rs"]
 mod mock_provider;
 
-use nilhaven_http::OidcVerifier;
+use nilhaven_api::TimeRange;
+use nilhaven_http::{OidcVerifier, TokenContext};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 
@@ -20,10 +21,16 @@ async fn measure_checks(verifier: &OidcVerifier, tokens: &[String], pass_count: 
         let time = clock_gettime(ClockId::ThreadCPUTime);
         time.tv_sec * 1_000_000_000 + time.tv_nsec
     };
+    let context = TokenContext {
+        time_range: TimeRange::UNKNOWN,
+        allows_time_in_doubt: false,
+        certificate_hash: None,
+        is_connection_authenticated: true,
+    };
     let (start_ns, check_count) = (read_cpu_time_ns(), tokens.len() * pass_count);
     for token in tokens.iter().cycle().take(check_count) {
         verifier
-            .find_caller(token.as_bytes())
+            .find_user(token.as_bytes(), &context)
             .await
             .expect("the token is valid");
     }

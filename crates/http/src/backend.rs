@@ -52,7 +52,12 @@ pub trait NodeBackend: Send + Sync + 'static {
         async move { Ok(is_valid.then(|| Caller::from_reserved_name(CONFIG_TOKEN_NAME))) }
     }
 
-    /// Returns the times that the present may have. With client certificates, it runs for every query.
+    /// Waits briefly until [`Self::find_caller`] knows the revocations that old disks would lack. It needs no store.
+    fn wait_for_revocations(&self) -> impl Future<Output = Result<(), Unavailable>> + Send {
+        async { Ok(()) }
+    }
+
+    /// Returns the times that the present may have. With client certificates or access tokens, it runs for every query.
     fn get_time_range(&self) -> TimeRange {
         TimeRange::UNKNOWN
     }
@@ -448,7 +453,9 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
     }
 
     /// Returns the member's approvals, some of which may have expired.
-    fn list_approvals(&self) -> impl Future<Output = Result<Vec<Approval>, Unavailable>> + Send {
+    fn list_approvals(
+        &self,
+    ) -> impl Future<Output = Result<nilhaven_api::StoredApprovals, Unavailable>> + Send {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
 

@@ -18,6 +18,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, OtherError, SignatureScheme,
 };
+use sha2::{Digest, Sha256};
 
 use crate::response::Rejection;
 
@@ -31,6 +32,8 @@ pub struct ClientVerifier {
 /// The certificate chain of one connection's client.
 pub(crate) struct ClientCertificate {
     chain: Vec<CertificateDer<'static>>,
+    /// The SHA-256 hash of the first certificate, to which an access token can be bound.
+    pub leaf_hash: [u8; 32],
     verification: ArcSwapOption<Verification>,
 }
 
@@ -43,7 +46,8 @@ struct Verification {
 impl ClientCertificate {
     /// Returns `None` for an empty `chain`.
     pub(crate) fn from_chain(chain: &[CertificateDer<'static>]) -> Option<Self> {
-        (!chain.is_empty()).then(|| Self {
+        chain.first().map(|leaf| Self {
+            leaf_hash: Sha256::digest(leaf).into(),
             chain: chain.to_vec(),
             verification: ArcSwapOption::empty(),
         })

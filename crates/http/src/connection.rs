@@ -98,9 +98,7 @@ impl<R: Router> ConnectionServer<R> {
                 if let Some(certificate) =
                     (stream.get_ref().1.peer_certificates()).and_then(ClientCertificate::from_chain)
                 {
-                    state
-                        .client_certificate
-                        .get_or_init(|| Arc::new(certificate));
+                    state.client_certificate.get_or_init(|| certificate);
                 }
                 Box::pin(self.serve_requests(stream, state, header_deadline, shutdown)).await
             }

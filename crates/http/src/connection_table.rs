@@ -148,7 +148,7 @@ pub(crate) struct ConnectionState {
     table: Arc<ConnectionTable>,
     sequence: u64,
     is_authenticated: AtomicBool,
-    pub client_certificate: OnceLock<Arc<ClientCertificate>>,
+    pub client_certificate: OnceLock<ClientCertificate>,
     pub arrival: Arc<ArrivalTime>,
     reserved_bytes: Semaphore,
 }

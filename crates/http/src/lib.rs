@@ -43,7 +43,7 @@ pub use dispute_backend::{DetailsError, DisputeBackend, DisputeError, IncomingDi
 pub use exposition::install_metrics_recorder;
 pub use flagged_log::FlaggedLog;
 pub use nilhaven_transport::certificates::TlsIdentity;
-pub use oidc::{OidcError, OidcVerifier};
+pub use oidc::{OidcError, OidcUser, OidcVerifier, TokenContext};
 pub use query_threads::QueryThreadOptions;
 pub use server::{HttpServer, ServeError, ServerOptions, serve_aggregator, serve_member};
 pub use statistics_backend::StatisticsBackend;

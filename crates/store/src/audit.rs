@@ -157,11 +157,19 @@ impl Store {
     }
 
     /// Returns the approvals, some of which may have expired. It reflects every one acknowledged before the call.
-    /// A store that may be old omits those whose withdrawal it may lack. The caller's runtime needs a timer.
-    pub async fn list_approvals(&self) -> Result<Vec<Approval>, StoreError> {
-        let is_history_verified = self.check_history_for_read().await.is_ok();
-        self.read_records(move |state| state.read_approvals(is_history_verified))
-            .await
+    /// A store that is behind omits those whose withdrawal it may lack. The caller's runtime needs a timer.
+    pub async fn list_approvals(&self) -> Result<nilhaven_api::StoredApprovals, StoreError> {
+        let history = self.check_history_for_read().await;
+        let is_verified = history.is_ok();
+        let mut approvals =
+            (self.read_records(move |state| state.read_approvals(is_verified))).await?;
+        if matches!(
+            history,
+            Err(StoreError::History(crate::HistoryError::Behind))
+        ) {
+            approvals.unverified.clear();
+        }
+        Ok(approvals)
     }
 
     async fn commit_unqueued(

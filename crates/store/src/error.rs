@@ -169,6 +169,11 @@ pub enum Unavailability {
         "the token may have been revoked, because the store's disks may be old and this node has reached no majority of the aggregators since the store's start; see /readyz, or use http.recovery_token"
     )]
     UnreadFence,
+    /// The token may be one that the store has lost.
+    #[error(
+        "the token is unknown, but the store's disks may be empty or old; see /readyz, and if the store is behind, restore it with the token `config` or http.recovery_token"
+    )]
+    UnknownToken,
 }
 
 /// The node holds no freshness lease, so its index may lack acknowledged reports.

@@ -1,71 +1,185 @@
 //! Verifies an access token's signature, and maps its claims to a caller. It reads no clock.
 
-use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::Jwk;
-use jsonwebtoken::{DecodingKey, Validation};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use jsonwebtoken::{Algorithm, DecodingKey};
 use nilhaven_api::{Caller, ScopeSet, TokenName};
 use nilhaven_config::OidcSection;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
+
+use super::provider::Snapshot;
 
 /// No API token's name has a colon.
 const NAME_PREFIX: &str = "oidc:";
 /// The hexadecimal digits that tell apart names with a common start.
 const NAME_HASH_DIGITS: usize = 16;
 
+/// The holder of an access token.
+#[derive(Clone, Copy, Debug)]
+pub struct OidcUser {
+    /// The name from `name_claim`, and the scopes of the roles.
+    pub caller: Caller,
+    /// The name from `sub`, which stays the same if `name_claim` changes or is missing.
+    pub subject: Option<TokenName>,
+}
+
 /// What a token with a valid signature, issuer and audience says.
 #[derive(Clone, Copy)]
 pub(super) struct Grant {
-    pub caller: Caller,
+    pub user: OidcUser,
     pub not_before_ms: i64,
     pub expires_at_ms: i64,
+    /// The SHA-256 hash of the only client certificate with which the token is valid (RFC 8705).
+    pub certificate_hash: Option<[u8; 32]>,
+    /// Whether the provider has left the roles out, as Entra ID does if they are too many.
+    pub has_omitted_roles: bool,
 }
 
 pub(super) enum TokenFault {
-    /// The provider may have added the key since the last fetch.
+    /// No key verifies it. The provider may have added one since the last fetch, also under a known `kid`.
     UnknownKey,
     /// The text completes "the access token".
     Invalid(String),
 }
 
-pub(super) fn verify_token(
-    token: &[u8],
-    keys: &[Jwk],
-    settings: &OidcSection,
-) -> Result<Grant, TokenFault> {
-    let header = jsonwebtoken::decode_header(token).map_err(describe_error)?;
-    let has_id = |key: &&Jwk| header.kid.is_none() || key.common.key_id == header.kid;
-    let mut validation = Validation::new(header.alg);
-    validation.set_required_spec_claims(&["iss", "aud"]);
-    validation.set_issuer(&[&settings.issuer]);
-    validation.set_audience(&[&settings.audience]);
-    validation.validate_exp = false;
-    let mut fault = TokenFault::UnknownKey;
-    for key in keys.iter().filter(has_id) {
-        // The library rejects an algorithm of another family than the key's.
-        let decode = |key| jsonwebtoken::decode::<Value>(token, &key, &validation);
-        match DecodingKey::from_jwk(key).and_then(decode) {
-            Ok(token) => return convert_claims(&token.claims, settings),
-            Err(error) => fault = describe_error(error),
-        }
+impl From<&str> for TokenFault {
+    fn from(cause: &str) -> Self {
+        Self::Invalid(cause.to_owned())
     }
-    Err(fault)
 }
 
-/// The library's own messages can quote the token.
-fn describe_error(error: jsonwebtoken::errors::Error) -> TokenFault {
-    TokenFault::Invalid(match error.kind() {
-        ErrorKind::InvalidIssuer => "has another `iss` than http.oidc.issuer".to_owned(),
-        ErrorKind::InvalidAudience => "lacks http.oidc.audience in `aud`".to_owned(),
-        ErrorKind::MissingRequiredClaim(name) => format!("lacks the claim `{name}`"),
-        _ => "is malformed, or has no valid signature of the provider".to_owned(),
+/// The library's type lacks the algorithm name of RFC 9864.
+#[derive(Deserialize)]
+struct Header {
+    alg: String,
+    kid: Option<String>,
+    typ: Option<String>,
+    crit: Option<Value>,
+}
+
+const MALFORMED: &str = "is malformed";
+
+fn decode_part<T: DeserializeOwned>(part: &str) -> Result<T, TokenFault> {
+    let json = URL_SAFE_NO_PAD.decode(part).map_err(|_| MALFORMED)?;
+    Ok(serde_json::from_slice(&json).map_err(|_| MALFORMED)?)
+}
+
+fn parse_algorithm(name: &str) -> Result<Algorithm, TokenFault> {
+    use Algorithm::{ES256, ES384, EdDSA, PS256, PS384, PS512, RS256, RS384, RS512};
+    match name.parse() {
+        Ok(algorithm @ (RS256 | RS384 | RS512 | PS256 | PS384 | PS512 | ES256 | ES384 | EdDSA)) => Ok(algorithm),
+        _ if name == "Ed25519" => Ok(EdDSA),
+        _ => Err("has another `alg` than RS256, RS384, RS512, PS256, PS384, PS512, ES256, ES384, EdDSA and Ed25519".into()),
+    }
+}
+
+pub(super) fn verify_token(
+    token: &[u8],
+    snapshot: &Snapshot,
+    settings: &OidcSection,
+) -> Result<Grant, TokenFault> {
+    let token = str::from_utf8(token).map_err(|_| MALFORMED)?;
+    let (signed_part, signature) = token.rsplit_once('.').ok_or(MALFORMED)?;
+    let (header, claims) = signed_part.split_once('.').ok_or(MALFORMED)?;
+    let (header, claims): (Header, Value) = (decode_part(header)?, decode_part(claims)?);
+    let algorithm = parse_algorithm(&header.alg)?;
+    if header.crit.is_some() {
+        return Err("has the header `crit`, which is not supported".into());
+    }
+    check_recipient(&claims, snapshot, settings)?;
+    check_token_type(&header, &claims)?;
+    let keys = (snapshot.keys.iter())
+        .filter(|key| header.kid.is_none() || key.common.key_id == header.kid)
+        .filter_map(|key| DecodingKey::from_jwk(key).ok());
+    for key in keys.filter(|key| key.family() == algorithm.family()) {
+        let result =
+            jsonwebtoken::crypto::verify(signature, signed_part.as_bytes(), &key, algorithm);
+        if matches!(result, Ok(true)) {
+            return convert_claims(&claims, settings);
+        }
+    }
+    Err(TokenFault::UnknownKey)
+}
+
+fn check_recipient(
+    claims: &Value,
+    snapshot: &Snapshot,
+    settings: &OidcSection,
+) -> Result<(), TokenFault> {
+    // AD FS names another issuer in access tokens than in ID tokens.
+    let other_issuer = snapshot.metadata.access_token_issuer.as_ref();
+    if claims["iss"] != *other_issuer.unwrap_or(&settings.issuer) {
+        return Err(match other_issuer {
+            Some(_) => "has another `iss` than the provider's access_token_issuer".into(),
+            None => "has another `iss` than http.oidc.issuer".into(),
+        });
+    }
+    let audiences =
+        (claims["aud"].as_array()).map_or(std::slice::from_ref(&claims["aud"]), Vec::as_slice);
+    if !audiences
+        .iter()
+        .any(|audience| *audience == settings.audience)
+    {
+        return Err("lacks http.oidc.audience in `aud`".into());
+    }
+    Ok(())
+}
+
+/// Rejects the provider's other JWTs. Few providers mark access tokens as RFC 9068 asks, so none is required to.
+fn check_token_type(header: &Header, claims: &Value) -> Result<(), TokenFault> {
+    const OTHER_TYPES: [&str; 7] = [
+        "id",
+        "serialized-id",
+        "id_token+jwt",
+        "logout",
+        "logout+jwt",
+        "refresh",
+        "offline",
+    ];
+    // Keycloak sets the claim `typ`, and Amazon Cognito `token_use`.
+    let types = [
+        header.typ.as_deref(),
+        claims["typ"].as_str(),
+        claims["token_use"].as_str(),
+    ];
+    let is_other_type = |name: &str| {
+        OTHER_TYPES
+            .iter()
+            .any(|other| name.eq_ignore_ascii_case(other))
+    };
+    if types.into_iter().flatten().any(is_other_type) {
+        return Err("is an ID, logout or refresh token, by its `typ` or `token_use`".into());
+    }
+    if claims.get("at_hash").or(claims.get("c_hash")).is_some() {
+        return Err("is an ID token, by its `at_hash` or `c_hash`".into());
+    }
+    Ok(())
+}
+
+fn read_certificate_hash(claims: &Value) -> Result<Option<[u8; 32]>, TokenFault> {
+    let Some(confirmation) = claims.get("cnf") else {
+        return Ok(None);
+    };
+    let hash = (confirmation
+        .as_object()
+        .filter(|methods| methods.len() == 1))
+    .and_then(|methods| {
+        URL_SAFE_NO_PAD
+            .decode(methods.get("x5t#S256")?.as_str()?)
+            .ok()
     })
+    .and_then(|hash| hash.try_into().ok())
+    .ok_or("is bound to a key by `cnf`, of which only `x5t#S256` is supported, and not DPoP")?;
+    Ok(Some(hash))
 }
 
 fn convert_claims(claims: &Value, settings: &OidcSection) -> Result<Grant, TokenFault> {
     let reject_claim = |name| TokenFault::Invalid(format!("lacks a valid claim `{name}`"));
     let read_time_ms = |name| {
-        let time_s = claims[name].as_f64().ok_or_else(|| reject_claim(name))?;
-        Ok((time_s * 1000.0) as i64)
+        let time_s = claims[name].as_f64().ok_or_else(|| reject_claim(name));
+        time_s.map(|time_s| (time_s * 1000.0) as i64)
     };
     let find_claim = |name: &str| match name.starts_with('/') {
         true => claims.pointer(name),
@@ -74,12 +188,11 @@ fn convert_claims(claims: &Value, settings: &OidcSection) -> Result<Grant, Token
     let name = (settings.name_claim.as_deref().into_iter().chain(["sub"]))
         .find_map(|claim| find_claim(claim)?.as_str().filter(|name| !name.is_empty()))
         .ok_or_else(|| reject_claim("sub"))?;
-    let roles: Vec<_> = match find_claim(settings.roles_claim.as_deref().unwrap_or("roles")) {
+    let roles_claim = settings.roles_claim.as_deref().unwrap_or("roles");
+    let roles: Vec<_> = match find_claim(roles_claim) {
         Some(Value::Array(roles)) => roles.iter().filter_map(Value::as_str).collect(),
         // Only `scope` and `scp` are lists in a string. A group's name can have a space.
-        Some(Value::String(roles))
-            if matches!(settings.roles_claim.as_deref(), Some("scope" | "scp")) =>
-        {
+        Some(Value::String(roles)) if matches!(roles_claim, "scope" | "scp") => {
             roles.split(' ').collect()
         }
         Some(Value::String(role)) => vec![role],
@@ -89,11 +202,17 @@ fn convert_claims(claims: &Value, settings: &OidcSection) -> Result<Grant, Token
         .iter()
         .filter_map(|&role| settings.roles.get(role))
         .flatten();
+    let subject = claims["sub"].as_str().filter(|subject| !subject.is_empty());
     Ok(Grant {
-        caller: Caller {
-            name: format_caller_name(name),
-            scopes: ScopeSet::new(&Vec::from_iter(scopes.copied())),
+        user: OidcUser {
+            caller: Caller {
+                name: format_caller_name(name),
+                scopes: ScopeSet::new(&Vec::from_iter(scopes.copied())),
+            },
+            subject: subject.map(format_caller_name),
         },
+        certificate_hash: read_certificate_hash(claims)?,
+        has_omitted_roles: claims["_claim_names"].get(roles_claim).is_some(),
         not_before_ms: claims.get("nbf").map_or(Ok(0), |_| read_time_ms("nbf"))?,
         expires_at_ms: read_time_ms("exp")?,
     })

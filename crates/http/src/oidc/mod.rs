@@ -1,25 +1,27 @@
 //! Accepts the JWT access tokens of an OpenID Connect provider.
 //!
 //! A token is verified once with the provider's published keys, and then found by its signature. It
-//! is valid only while the node's wall clock and the provider's clock both say so.
+//! is valid only while the node's wall clock and the consortium's time both say so.
 
 mod claims;
 mod provider;
 
 use std::error::Error;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use foldhash::HashMap;
-use nilhaven_api::{Caller, Problem, ProblemCode, TimeRange};
+use nilhaven_api::{Problem, ProblemCode, TimeRange};
 use nilhaven_config::OidcSection;
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
+pub use self::claims::OidcUser;
 pub(crate) use self::claims::is_user_name;
 use self::claims::{Grant, TokenFault, verify_token};
 pub use self::provider::OidcError;
@@ -39,6 +41,74 @@ const MAX_KEY_AGE_MS: i64 = 3_600_000;
 const NOT_BEFORE_TOLERANCE_MS: i64 = 60_000;
 /// About 10 MiB of tokens of the usual 1 KiB.
 const MAX_CACHED_TOKENS: usize = 8192;
+/// A verification that gives no grant keeps those of unauthenticated connections off the caller's thread
+/// for this long. At 0.3 ms each, they then take 0.3% of that thread.
+const INLINE_BACKOFF_MS: i64 = 100;
+/// The most tokens that wait for a verification in the background, and likewise for a fetch.
+const MAX_WAITING_TOKENS: usize = 256;
+
+/// What a node knows about the request that has an access token.
+pub struct TokenContext<'a> {
+    /// See [`crate::NodeBackend::get_time_range`].
+    pub time_range: TimeRange,
+    /// Whether the wall clock decides if the token expires within `time_range`, as it does if that has no end.
+    pub allows_time_in_doubt: bool,
+    /// The SHA-256 hash of the client's certificate.
+    pub certificate_hash: Option<&'a [u8; 32]>,
+    /// Whether the connection has had a valid token.
+    pub is_connection_authenticated: bool,
+}
+
+impl TokenContext<'_> {
+    fn check_grant(&self, grant: &Grant) -> Result<OidcUser, Problem> {
+        self.check_lifetime(grant)?;
+        if grant.certificate_hash.is_some()
+            && grant.certificate_hash.as_ref() != self.certificate_hash
+        {
+            return Err(reject_token(match self.certificate_hash {
+                Some(_) => "is bound to another client certificate by `cnf`",
+                None => "is bound to a client certificate by `cnf`, which needs http.tls.client_ca",
+            }));
+        }
+        if grant.user.caller.scopes.is_empty() {
+            let name = grant.user.caller.name;
+            let mut detail = format!("{name} has none of the roles in http.oidc.roles");
+            if grant.has_omitted_roles {
+                detail += ", because the provider has left http.oidc.roles_claim out of the token and named it in `_claim_names`; have it send fewer groups, or roles";
+            }
+            return Err(Problem::new(ProblemCode::Forbidden, detail));
+        }
+        Ok(grant.user)
+    }
+
+    fn check_lifetime(&self, grant: &Grant) -> Result<(), Problem> {
+        let TimeRange {
+            earliest_ms,
+            latest_ms,
+        } = self.time_range;
+        let wall_ms = jiff::Timestamp::now().as_millisecond();
+        let [earliest_ms, latest_ms] = match self.allows_time_in_doubt || latest_ms == i64::MAX {
+            true => [wall_ms.clamp(earliest_ms, latest_ms); 2],
+            false => [earliest_ms, latest_ms],
+        };
+        let now = TimeRange::between(earliest_ms.min(wall_ms), latest_ms.max(wall_ms));
+        // After a long outage, `earliest_ms` precedes the `nbf` of every new token.
+        let has_started = TimeRange::between(wall_ms, latest_ms)
+            .has_reached(grant.not_before_ms.saturating_sub(NOT_BEFORE_TOLERANCE_MS));
+        match (has_started, now.has_reached(grant.expires_at_ms)) {
+            (_, Some(true)) => Err(reject_token("has expired")),
+            (Some(false), _) => Err(reject_token("is not valid yet")),
+            (Some(true), Some(false)) => Ok(()),
+            _ => {
+                let detail = format!(
+                    "the access token is valid by only one of this node's clock and the consortium's time, which differ by {} s",
+                    now.latest_ms.abs_diff(now.earliest_ms) / 1000
+                );
+                Err(Problem::new(ProblemCode::NotReady, detail))
+            }
+        }
+    }
+}
 
 /// A token without its signature, which is the secret part, and what it grants.
 struct CachedToken {
@@ -58,49 +128,44 @@ impl ProviderState {
         read_boot_time_ms() - self.snapshot.requested_at_ms
     }
 
-    fn read_time_range(&self) -> TimeRange {
-        let provider_time_ms = self.snapshot.provider_time_ms + self.get_age_ms();
-        TimeRange::between(provider_time_ms, jiff::Timestamp::now().as_millisecond())
+    fn find_grant(&self, token: &[u8]) -> Option<Grant> {
+        let (signed_part, hash) = split_token(token);
+        let grants = self.grants.read();
+        let cached = grants.get(&hash)?;
+        (*cached.signed_part == *signed_part).then_some(cached.grant)
     }
 
-    fn cache_grant(&self, hash: [u8; 32], signed_part: &[u8], grant: Grant) {
+    /// Verifies `token` unless it is cached, and caches it if it is valid.
+    fn verify_token(&self, token: &[u8], settings: &OidcSection) -> Result<Grant, TokenFault> {
+        if let Some(grant) = self.find_grant(token) {
+            return Ok(grant);
+        }
+        let grant = verify_token(token, &self.snapshot, settings)?;
+        let (signed_part, hash) = split_token(token);
         let mut grants = self.grants.write();
         if grants.len() >= MAX_CACHED_TOKENS {
             grants.clear();
         }
         let signed_part = signed_part.into();
         grants.insert(hash, CachedToken { signed_part, grant });
+        Ok(grant)
     }
+}
 
-    fn check_grant(&self, grant: Grant) -> Result<Caller, Problem> {
-        let now = self.read_time_range();
-        let has_started =
-            now.has_reached(grant.not_before_ms.saturating_sub(NOT_BEFORE_TOLERANCE_MS));
-        match (has_started, now.has_reached(grant.expires_at_ms)) {
-            (_, Some(true)) => Err(reject_token("has expired")),
-            (Some(false), _) => Err(reject_token("is not valid yet")),
-            (Some(true), Some(false)) if grant.caller.scopes.is_empty() => {
-                let detail = format!(
-                    "{} has none of the roles in http.oidc.roles",
-                    grant.caller.name
-                );
-                Err(Problem::new(ProblemCode::Forbidden, detail))
-            }
-            (Some(true), Some(false)) => Ok(grant.caller),
-            _ => {
-                let detail = format!(
-                    "the access token is valid by only one of this node's clock and the provider's, which differ by {} s",
-                    (now.latest_ms - now.earliest_ms) / 1000
-                );
-                Err(Problem::new(ProblemCode::NotReady, detail))
-            }
-        }
-    }
+/// Returns the signed part, and the hash of the signature. Hashing a whole token of 4 KiB would take 3 µs.
+fn split_token(token: &[u8]) -> (&[u8], [u8; 32]) {
+    let (signed_part, signature) =
+        token.split_at(token.iter().rposition(|&byte| byte == b'.').unwrap_or(0));
+    (signed_part, blake3::hash(signature).into())
 }
 
 /// The verifier of one provider's access tokens.
 pub struct OidcVerifier {
-    settings: OidcSection,
+    settings: Arc<OidcSection>,
+    /// The boot time before which no token of an unauthenticated connection is verified on the caller's thread.
+    inline_backoff_end_ms: AtomicI64,
+    verification_permits: Arc<Semaphore>,
+    fetch_wait_permits: Semaphore,
     state: ArcSwapOption<ProviderState>,
     fetch_requests: Arc<Notify>,
     /// The boot time at which the last finished fetch started, and whether it succeeded.
@@ -113,7 +178,10 @@ impl OidcVerifier {
     pub fn start(settings: OidcSection) -> Result<Arc<Self>, OidcError> {
         let client = build_http_client(&settings)?;
         let verifier = Arc::new(Self {
-            settings,
+            settings: Arc::new(settings),
+            inline_backoff_end_ms: AtomicI64::new(0),
+            verification_permits: Arc::new(Semaphore::new(MAX_WAITING_TOKENS)),
+            fetch_wait_permits: Semaphore::new(MAX_WAITING_TOKENS),
             state: ArcSwapOption::empty(),
             fetch_requests: Arc::default(),
             last_fetch: watch::Sender::new((i64::MIN, false)),
@@ -128,49 +196,74 @@ impl OidcVerifier {
     }
 
     /// Returns the holder of `token`. For a token that it has seen, it neither waits nor allocates.
-    pub async fn find_caller(&self, token: &[u8]) -> Result<Caller, Problem> {
-        match self.check_token(token) {
-            Some(result) => result,
-            // Boxed, so that the wait does not enlarge each query's future.
-            None => Box::pin(self.check_token_after_fetch(token)).await,
+    pub async fn find_user(
+        &self,
+        token: &[u8],
+        context: &TokenContext<'_>,
+    ) -> Result<OidcUser, Problem> {
+        let cached = (self.state.load().as_ref()).and_then(|state| state.find_grant(token));
+        let grant = match cached {
+            Some(grant) => grant,
+            // Boxed, so that the waits do not enlarge each query's future.
+            None => {
+                Box::pin(self.check_new_token(token, context.is_connection_authenticated)).await?
+            }
+        };
+        context.check_grant(&grant)
+    }
+
+    async fn check_new_token(&self, token: &[u8], is_trusted: bool) -> Result<Grant, Problem> {
+        if let Some(grant) = self.verify_with_known_keys(token, is_trusted).await? {
+            return Ok(grant);
         }
+        let _permit = match is_trusted {
+            true => None,
+            false => Some(
+                self.fetch_wait_permits
+                    .try_acquire()
+                    .map_err(describe_overload)?,
+            ),
+        };
+        let has_fetched = self.wait_for_fetch().await;
+        let grant = self.verify_with_known_keys(token, is_trusted).await?;
+        grant.ok_or_else(|| match has_fetched {
+            true => reject_token("has no valid signature of a key that the provider publishes"),
+            false => describe_absence(),
+        })
     }
 
     /// Returns `None` if the node has no recent key for `token`.
-    fn check_token(&self, token: &[u8]) -> Option<Result<Caller, Problem>> {
-        let state = self.state.load();
-        let state = state.as_ref()?;
-        // Hashing a whole token of 4 KiB would take 3 µs.
-        let (signed_part, signature) =
-            token.split_at(token.iter().rposition(|&byte| byte == b'.').unwrap_or(0));
-        let hash = blake3::hash(signature).into();
-        if let Some(cached) = state.grants.read().get(&hash)
-            && *cached.signed_part == *signed_part
-        {
-            return Some(state.check_grant(cached.grant));
-        }
-        if state.get_age_ms() > MAX_KEY_AGE_MS {
-            return None;
-        }
-        match verify_token(token, &state.snapshot.keys, &self.settings) {
-            Ok(grant) => {
-                state.cache_grant(hash, signed_part, grant);
-                Some(state.check_grant(grant))
+    async fn verify_with_known_keys(
+        &self,
+        token: &[u8],
+        is_trusted: bool,
+    ) -> Result<Option<Grant>, Problem> {
+        let state = self.state.load_full();
+        let Some(state) = state.filter(|state| state.get_age_ms() <= MAX_KEY_AGE_MS) else {
+            return Ok(None);
+        };
+        let now_ms = read_boot_time_ms();
+        let result = if is_trusted || now_ms >= self.inline_backoff_end_ms.load(Relaxed) {
+            let result = state.verify_token(token, &self.settings);
+            if result.is_err() && !is_trusted {
+                (self.inline_backoff_end_ms).store(now_ms + INLINE_BACKOFF_MS, Relaxed);
             }
-            Err(TokenFault::Invalid(cause)) => Some(Err(reject_token(&cause))),
-            Err(TokenFault::UnknownKey) => None,
+            result
+        } else {
+            let permit = (self.verification_permits.clone().try_acquire_owned())
+                .map_err(describe_overload)?;
+            let (token, settings) = (token.to_vec(), self.settings.clone());
+            let task = crate::background::RUNTIME.spawn(async move {
+                let _permit = permit;
+                state.verify_token(&token, &settings)
+            });
+            task.await.expect("verifying a token does not panic")
+        };
+        match result {
+            Ok(grant) => Ok(Some(grant)),
+            Err(TokenFault::UnknownKey) => Ok(None),
+            Err(TokenFault::Invalid(cause)) => Err(reject_token(&cause)),
         }
-    }
-
-    async fn check_token_after_fetch(&self, token: &[u8]) -> Result<Caller, Problem> {
-        let has_fetched = self.wait_for_fetch().await;
-        self.check_token(token)
-            .unwrap_or_else(|| match has_fetched {
-                true => Err(reject_token(
-                    "is signed with a key that the provider does not publish",
-                )),
-                false => Err(describe_absence()),
-            })
     }
 
     /// Returns whether a fetch that started after the call has succeeded in time.
@@ -259,6 +352,11 @@ fn reject_token(cause: &str) -> Problem {
         ProblemCode::Unauthorized,
         format!("Authorization: the access token {cause}"),
     )
+}
+
+fn describe_overload(_: tokio::sync::TryAcquireError) -> Problem {
+    let detail = format!("{MAX_WAITING_TOKENS} unverified access tokens are already waiting");
+    Problem::new(ProblemCode::NotReady, detail)
 }
 
 fn describe_absence() -> Problem {

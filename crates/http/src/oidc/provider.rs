@@ -1,4 +1,4 @@
-//! Fetches an OpenID Connect provider's metadata, signing keys and time.
+//! Fetches an OpenID Connect provider's metadata and signing keys.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use jsonwebtoken::DecodingKey;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use nilhaven_config::{ConfigError, OidcSection};
-use reqwest::header::{AGE, DATE, HeaderMap};
+use reqwest::header::CACHE_CONTROL;
 use rustls_platform_verifier::BuilderVerifierExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -35,6 +35,8 @@ pub enum OidcError {
 #[derive(Deserialize)]
 pub(super) struct Metadata {
     issuer: String,
+    /// Replaces `issuer` in the access tokens of AD FS.
+    pub access_token_issuer: Option<String>,
     jwks_uri: Url,
     pub authorization_endpoint: Option<Url>,
     pub token_endpoint: Option<Url>,
@@ -46,8 +48,6 @@ pub(super) struct Snapshot {
     pub keys: Vec<Jwk>,
     /// The boot time before the keys were requested.
     pub requested_at_ms: i64,
-    /// The latest Unix time that the provider's clock can have shown then.
-    pub provider_time_ms: i64,
 }
 
 pub(super) fn build_http_client(settings: &OidcSection) -> Result<reqwest::Client, OidcError> {
@@ -65,6 +65,7 @@ pub(super) fn build_http_client(settings: &OidcSection) -> Result<reqwest::Clien
     };
     let builder = reqwest::Client::builder()
         .tls_backend_preconfigured(tls.with_no_client_auth())
+        .user_agent(concat!("nilhaven/", env!("CARGO_PKG_VERSION")))
         .redirect(reqwest::redirect::Policy::none())
         .pool_max_idle_per_host(0)
         .timeout(REQUEST_TIMEOUT);
@@ -86,7 +87,7 @@ pub(super) async fn fetch_snapshot(
         "{}/.well-known/openid-configuration",
         settings.issuer.trim_end_matches('/')
     );
-    let (_, metadata): (_, Metadata) = fetch_json(client, &url).await?;
+    let metadata: Metadata = fetch_json(client, &url).await?;
     if metadata.issuer != settings.issuer {
         let cause = format!(
             "issuer is {:?}; expected exactly {:?}",
@@ -108,16 +109,13 @@ pub(super) async fn fetch_snapshot(
         ));
     }
     let (url, requested_at_ms) = (metadata.jwks_uri.as_str(), read_boot_time_ms());
-    let (headers, key_set): (_, KeySet) = fetch_json(client, url).await?;
-    let provider_time_ms = read_provider_time_ms(&headers)
-        .ok_or_else(|| reject_response(url, "the response has no valid Date header"))?;
+    let key_set: KeySet = fetch_json(client, url).await?;
     // A key of an unknown type must not hide the others.
     let keys = (key_set.keys.into_iter()).filter_map(|key| serde_json::from_value(key).ok());
     Ok(Snapshot {
         metadata,
         keys: keys.filter(is_public_signing_key).collect(),
         requested_at_ms,
-        provider_time_ms,
     })
 }
 
@@ -139,21 +137,13 @@ fn is_public_signing_key(key: &Jwk) -> bool {
         )
 }
 
-/// `Date` is rounded down to a second, and a cache adds the `Age` of its copy.
-fn read_provider_time_ms(headers: &HeaderMap) -> Option<i64> {
-    let date =
-        jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(headers.get(DATE)?.as_bytes());
-    let age_s = headers
-        .get(AGE)
-        .and_then(|age| age.to_str().ok()?.parse::<u32>().ok());
-    Some(date.ok()?.as_millisecond() + 1000 * (1 + i64::from(age_s.unwrap_or(0))))
-}
-
 async fn fetch_json<T: DeserializeOwned>(
     client: &reqwest::Client,
     url: &str,
-) -> Result<(HeaderMap, T), OidcError> {
-    let mut response = client.get(url).send().await?;
+) -> Result<T, OidcError> {
+    // A cache's copy may have a withdrawn key, or lack a new one.
+    let request = client.get(url).header(CACHE_CONTROL, "no-cache");
+    let mut response = request.send().await?;
     if !response.status().is_success() {
         return Err(reject_response(
             url,
@@ -170,8 +160,7 @@ async fn fetch_json<T: DeserializeOwned>(
             ));
         }
     }
-    let value = serde_json::from_slice(&body).map_err(|error| reject_response(url, error))?;
-    Ok((std::mem::take(response.headers_mut()), value))
+    serde_json::from_slice(&body).map_err(|error| reject_response(url, error))
 }
 
 fn reject_response(url: &str, cause: impl ToString) -> OidcError {

@@ -70,6 +70,7 @@ pub(super) fn build_paths() -> Value {
         "restoreServiceLevels",
         "Give a store that is behind the scoring service's levels from a backup",
     )
+    .with_approval()
     .with_scope(Scope::Admin)
     .with_body("ServiceLevelRestore")
     .with_json(200, "Restored, or ignored.", "ServiceLevelReceipt")
@@ -78,7 +79,8 @@ pub(super) fn build_paths() -> Value {
         "restoreRetractions",
         "Retract the IDs that a backup lists as retracted, also in a store that is behind",
     )
-    .with_scope(Scope::Report)
+    .with_approval()
+    .with_scope(Scope::Admin)
     .with_body("RetractionRestore")
     .with_json(200, "Retracted, now or before.", "RetractionRestoreReceipt")
     .with_problems(&[NotSaved]);

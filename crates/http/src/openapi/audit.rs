@@ -62,6 +62,7 @@ pub(super) fn build_paths() -> Value {
         "restoreAuditEntries",
         "Append the entries of a backup that the audit log lacks",
     )
+    .with_approval()
     .with_scope(Scope::Admin)
     .with_body("AuditRestore")
     .with_json(

@@ -12,7 +12,8 @@ pub(super) fn build_paths() -> Value {
         "getBackupKey",
         "Get the key of one backup, or a key for a new one",
     )
-    .with_scope(Scope::Report)
+    .with_approval()
+    .with_scope(Scope::Admin)
     .with_body("BackupKeyRequest")
     .with_json(200, "The key.", "BackupKey");
     let check = Operation::new(

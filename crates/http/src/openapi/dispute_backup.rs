@@ -21,7 +21,8 @@ pub(super) fn build_paths() -> Value {
         "restoreDisputes",
         "Add the disputes of a backup, after its reports",
     )
-    .with_scope(Scope::Report)
+    .with_approval()
+    .with_scope(Scope::Admin)
     .with_body("EncryptedDisputes")
     .with_json(
         200,

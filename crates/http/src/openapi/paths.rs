@@ -204,6 +204,7 @@ fn build_report_paths() -> Value {
         "One receipt per report, in order.",
         "ReportBatchResponse",
     )
+    .with_approval()
     .with_problems(&[InvalidIdentifier, QuotaExceeded, NotSaved]);
     let after = json!({"type": "string", "maxLength": MAX_ID_CHARACTERS});
     let limit = json!({
@@ -214,7 +215,7 @@ fn build_report_paths() -> Value {
         describe_parameter("limit", "Most report IDs in the page.", limit),
         describe_parameter(
             "order",
-            "List the latest saves, newest first. That needs only the scope `read`.",
+            "List the latest saves, newest first. That needs only the scope `report`.",
             json!({"type": "string", "enum": ["newest"]}),
         ),
         describe_unverified_parameter(),

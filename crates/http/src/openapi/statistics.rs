@@ -60,7 +60,8 @@ pub(super) fn build_paths() -> Value {
         "restoreStatistics",
         "Add the counts and outcomes of a backup",
     )
-    .with_scope(Scope::Report)
+    .with_approval()
+    .with_scope(Scope::Admin)
     .with_body("StatisticsRestore")
     .with_json(200, results, "OutcomeBatchResponse")
     .with_problems(&[NotSaved]);

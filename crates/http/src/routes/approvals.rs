@@ -12,7 +12,15 @@ use crate::json::parse_json;
 use crate::oidc::is_user_name;
 use crate::response::{Rejection, Response, create_json_response};
 
+/// Precedes the approver's `sub` in a stored [`Approval::approver`]. No name has it.
+const SUBJECT_SEPARATOR: char = ' ';
+
 impl Requester {
+    /// Returns whether `name` is this caller's, or would be if its access token lacked `name_claim`.
+    fn has_name(&self, name: &str) -> bool {
+        *self.name == *name || self.subject.is_some_and(|subject| *subject == *name)
+    }
+
     /// Fails if the node requires approvals, and this caller has no valid one for `action`.
     pub(super) async fn check_approval(
         &self,
@@ -20,34 +28,67 @@ impl Requester {
         action: ApprovalAction,
         token_name: Option<&str>,
     ) -> Result<(), Rejection> {
+        self.check_any_approval(backend, &[action], token_name)
+            .await
+    }
+
+    /// Like [`Self::check_approval`], if an approval for one of `actions` suffices.
+    pub(super) async fn check_any_approval(
+        &self,
+        backend: &impl MemberBackend,
+        actions: &[ApprovalAction],
+        token_name: Option<&str>,
+    ) -> Result<(), Rejection> {
         if !self.needs_approval {
             return Ok(());
         }
-        let approvals = backend.list_approvals().await?;
-        let mut grants = approvals.iter().map(|approval| &approval.grant);
-        let has_expired = (grants.find(|grant| grant.has_subject(&self.name, action, token_name)))
-            .map_or(Some(true), |grant| {
-                backend
-                    .get_time_range()
-                    .has_reached(grant.expires_at.as_millisecond())
-            });
-        match has_expired {
-            Some(false) => Ok(()),
-            Some(true) => {
-                let option = token_name.map(|name| format!(" --token-name {name}"));
-                let detail = format!(
-                    "another admin must first run `nilhaven approval grant {} --for '{}'{}`",
-                    action.as_str(),
-                    self.name,
-                    option.unwrap_or_default()
-                );
-                Err(Rejection::new(ProblemCode::ApprovalRequired, detail))
+        // One admin can create any other token, and could then approve their own request.
+        if !self.scopes.permits(Scope::Admin) && !is_user_name(&self.name) {
+            let detail = "with http.require_approval, this request needs single sign-on or a token with the scope admin";
+            return Err(Rejection::new(ProblemCode::Forbidden, detail));
+        }
+        let (approvals, now) = (backend.list_approvals().await?, backend.get_time_range());
+        let (mut is_in_doubt, mut is_self_approved, mut is_unverified) = (false, false, false);
+        let verified = approvals.verified.iter().map(|approval| (approval, true));
+        let unverified = approvals
+            .unverified
+            .iter()
+            .map(|approval| (approval, false));
+        for (Approval { grant, approver }, is_verified) in verified.chain(unverified) {
+            if !(actions.iter()).any(|&action| grant.has_subject(&self.name, action, token_name)) {
+                continue;
             }
-            None => {
-                let detail = "the approval may have expired, because this node's time is in doubt";
-                Err(Rejection::new(ProblemCode::NotReady, detail))
+            let is_own = (approver.split(SUBJECT_SEPARATOR)).any(|name| self.has_name(name));
+            match now.has_reached(grant.expires_at.as_millisecond()) {
+                Some(true) => {}
+                _ if is_own => is_self_approved = true,
+                _ if !is_verified => is_unverified = true,
+                Some(false) => return Ok(()),
+                None => is_in_doubt = true,
             }
         }
+        if is_in_doubt {
+            let detail = "the approval may have expired, because this node's time is in doubt";
+            return Err(Rejection::new(ProblemCode::NotReady, detail));
+        }
+        let option = token_name.map_or_else(String::new, |name| format!(" --token-name {name}"));
+        let commands = actions.iter().map(|action| {
+            let (action, caller) = (action.as_str(), self.name);
+            format!("`nilhaven approval grant {action} --for '{caller}'{option}`")
+        });
+        let mut detail = format!(
+            "another admin must first run {}",
+            Vec::from_iter(commands).join(" or ")
+        );
+        if is_unverified {
+            let cause = "the approval may have been withdrawn, because the store cannot rule out old disks until the aggregators answer";
+            let detail = format!("{cause}; to proceed without them, {detail}");
+            return Err(Rejection::new(ProblemCode::NotReady, detail));
+        }
+        if is_self_approved {
+            detail += "; the present approval is from an access token with the same `sub`";
+        }
+        Err(Rejection::new(ProblemCode::ApprovalRequired, detail))
     }
 
     /// Like [`Self::check_approval`], for each valid `admin` token of a backup that the member lacks.
@@ -101,7 +142,7 @@ pub(super) async fn set_approval(
 ) -> Result<Response, Rejection> {
     let grant: ApprovalRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     validate_request(&grant)?;
-    if grant.caller == *caller.name {
+    if caller.has_name(&grant.caller) {
         return Err(FieldError::new("caller", "nobody can change their own approvals").into());
     }
     let subject = [grant.action.as_str()]
@@ -119,7 +160,11 @@ pub(super) async fn set_approval(
         grant,
         approver: caller.name.to_string(),
     };
-    let cause = match backend.set_approval(approval.clone()).await? {
+    let mut stored = approval.clone();
+    if let Some(subject) = caller.subject.filter(|&subject| subject != caller.name) {
+        stored.approver += &format!("{SUBJECT_SEPARATOR}{subject}");
+    }
+    let cause = match backend.set_approval(stored).await? {
         ApprovalOutcome::Applied => return Ok(create_json_response(&approval)),
         ApprovalOutcome::LimitReached => {
             format!("the member has {MAX_APPROVALS} approvals; withdraw one first")
@@ -136,10 +181,16 @@ pub(super) async fn list_approvals(
     backend: &impl MemberBackend,
     required: bool,
 ) -> Result<Response, Rejection> {
-    let (mut approvals, now) = (backend.list_approvals().await?, backend.get_time_range());
+    let (mut approvals, now) = (
+        backend.list_approvals().await?.verified,
+        backend.get_time_range(),
+    );
     approvals.retain(|approval| {
         now.has_reached(approval.grant.expires_at.as_millisecond()) != Some(true)
     });
+    for Approval { approver, .. } in &mut approvals {
+        approver.truncate(approver.find(SUBJECT_SEPARATOR).unwrap_or(approver.len()));
+    }
     Ok(create_json_response(&ApprovalList {
         required,
         approvals,

@@ -17,12 +17,13 @@ use tokio::time::timeout_at;
 use super::reason::parse_reason;
 use super::{Request, parse_parameters};
 use crate::body::RequestBody;
-use crate::client_certificates::ClientCertificate;
+use crate::connection_table::ConnectionState;
 use crate::json::check_empty_body;
+use crate::oidc::is_user_name;
 use crate::response::Rejection;
 use crate::{
     ClientVerifier, MemberBackend, NodeBackend, OidcVerifier, QueryOutcome, ServerOptions,
-    Unavailable,
+    TokenContext, Unavailable,
 };
 
 /// How much of a query's 200 ms its token checks may take.
@@ -33,9 +34,13 @@ const QUERY_CHECK_TIMEOUT: Duration = Duration::from_millis(150);
 pub(super) enum Access {
     /// Any token, without a leader: operators must be able to diagnose a group that has none.
     Status,
-    /// Like `Status`, with the scope admin. A manifest has its own signatures, faults can be
-    /// injected only in a local cluster, and a disk is attested only while the store is down.
+    /// Like `Status`, with the scope admin. A manifest has its own signatures, and faults can be
+    /// injected only in a local cluster.
     Operation,
+    /// Like `Operation`, once the node knows the revocations that an old disk lacks. A disk is attested only while the store is down.
+    Attestation,
+    /// Like `WithoutStore` with the scope admin, on the same condition.
+    ManifestApproval,
     /// Works while the store waits or is stale.
     WithoutStore(Scope),
     /// Reads from the store.
@@ -48,7 +53,8 @@ impl Access {
     fn get_requirements(self) -> (Option<Scope>, TokenFreshness) {
         match self {
             Self::Status => (None, TokenFreshness::Local),
-            Self::Operation => (Some(Scope::Admin), TokenFreshness::Local),
+            Self::Operation | Self::Attestation => (Some(Scope::Admin), TokenFreshness::Local),
+            Self::ManifestApproval => (Some(Scope::Admin), TokenFreshness::Confirmed),
             Self::WithoutStore(scope) => (Some(scope), TokenFreshness::Confirmed),
             Self::Read(scope) | Self::Write(scope) => (Some(scope), TokenFreshness::Current),
         }
@@ -58,6 +64,8 @@ impl Access {
 /// The authenticated sender of a request other than a query.
 pub(super) struct Requester {
     pub name: TokenName,
+    /// The `sub` of an access token, formatted like `name`.
+    pub subject: Option<TokenName>,
     pub scopes: ScopeSet,
     /// Why the request is made, for the audit log.
     pub reason: Option<String>,
@@ -65,17 +73,26 @@ pub(super) struct Requester {
     pub needs_approval: bool,
 }
 
+/// The holder of a valid token.
+struct Identity {
+    caller: Caller,
+    /// See [`Requester::subject`].
+    subject: Option<TokenName>,
+    /// Whether the token is `http.recovery_token`. A restored token can have that name too.
+    is_recovery: bool,
+}
+
 /// What a request authenticates with.
 pub(super) struct Credentials {
     token: Vec<u8>,
-    certificate: Option<Arc<ClientCertificate>>,
+    connection: Arc<ConnectionState>,
 }
 
 impl Credentials {
     fn from_request(request: &Request) -> Result<Self, Rejection> {
         Ok(Self {
             token: parse_bearer_token(request.headers())?.to_vec(),
-            certificate: request.body().connection.client_certificate.get().cloned(),
+            connection: request.body().connection.clone(),
         })
     }
 }
@@ -183,15 +200,16 @@ impl<B: NodeBackend> Authorizer<B> {
 
     fn create_requester(
         &self,
-        Caller { name, scopes }: Caller,
+        identity: Identity,
         headers: &HeaderMap,
     ) -> Result<Requester, Rejection> {
         Ok(Requester {
-            name,
-            scopes,
+            name: identity.caller.name,
+            subject: identity.subject,
+            scopes: identity.caller.scopes,
             reason: parse_reason(headers)?,
             // Whoever can set `http.recovery_token` can unset `http.require_approval` too.
-            needs_approval: self.requires_approval && name != *RECOVERY_TOKEN_NAME,
+            needs_approval: self.requires_approval && !identity.is_recovery,
         })
     }
 
@@ -199,9 +217,19 @@ impl<B: NodeBackend> Authorizer<B> {
         &self,
         credentials: &Credentials,
         access: Access,
-    ) -> Result<Caller, Rejection> {
+    ) -> Result<Identity, Rejection> {
         let (_, freshness) = access.get_requirements();
-        self.check_token(credentials, access, freshness).await
+        let identity = self.check_token(credentials, access, freshness).await?;
+        let is_revocable = !identity.is_recovery && !is_user_name(&identity.caller.name);
+        if is_revocable && matches!(access, Access::Attestation | Access::ManifestApproval) {
+            // Boxed, so that it does not enlarge each query's future.
+            let recheck = async {
+                self.backend.wait_for_revocations().await?;
+                self.check_token(credentials, access, freshness).await
+            };
+            return Box::pin(recheck).await;
+        }
+        Ok(identity)
     }
 
     fn classify_token<'a>(&self, token: &'a [u8]) -> Credential<'a> {
@@ -217,28 +245,41 @@ impl<B: NodeBackend> Authorizer<B> {
         credentials: &Credentials,
         access: Access,
         freshness: TokenFreshness,
-    ) -> Result<Caller, Rejection> {
+    ) -> Result<Identity, Rejection> {
         let token = &credentials.token[..];
+        let certificate = credentials.connection.client_certificate.get();
         let is_certificate_valid = match &self.client_verifier {
-            Some(verifier) => verifier.check_certificate(
-                credentials.certificate.as_deref(),
-                self.backend.get_time_range(),
-            )?,
+            Some(verifier) => {
+                verifier.check_certificate(certificate, self.backend.get_time_range())?
+            }
             None => true,
         };
         let is_equal = |expected: &str| bool::from(token.ct_eq(expected.as_bytes()));
         if self.recovery_token.as_deref().is_some_and(is_equal) {
-            return Ok(Caller::from_reserved_name(RECOVERY_TOKEN_NAME));
+            return Ok(Identity {
+                caller: Caller::from_reserved_name(RECOVERY_TOKEN_NAME),
+                subject: None,
+                is_recovery: true,
+            });
         }
         let credential = self.classify_token(token);
         let (scope, required_freshness) = access.get_requirements();
+        let mut subject = None;
         let caller = match (credential, &self.oidc) {
             // Status and attestation must work at a node that has rebooted, and does not know the time.
             _ if !is_certificate_valid && required_freshness > TokenFreshness::Local => Err(Unavailable(
                 "the client certificate may have expired, because this node's time is in doubt; see `nilhaven status`".into(),
             )),
             (Credential::Secret(token), Some(oidc)) if OidcVerifier::is_jwt(token) => {
-                Ok(Some(oidc.find_caller(token).await?))
+                let context = TokenContext {
+                    time_range: self.backend.get_time_range(),
+                    allows_time_in_doubt: required_freshness == TokenFreshness::Local,
+                    certificate_hash: certificate.map(|certificate| &certificate.leaf_hash),
+                    is_connection_authenticated: credentials.connection.is_authenticated(),
+                };
+                let user = oidc.find_user(token, &context).await?;
+                subject = user.subject;
+                Ok(Some(user.caller))
             }
             _ => self.backend.find_caller(credential, freshness).await,
         };
@@ -253,7 +294,11 @@ impl<B: NodeBackend> Authorizer<B> {
                 );
                 Err(Rejection::new(ProblemCode::Forbidden, detail))
             }
-            (Ok(Some(caller)), _) => Ok(caller),
+            (Ok(Some(caller)), _) => Ok(Identity {
+                caller,
+                subject,
+                is_recovery: false,
+            }),
             (Ok(None), _) => Err(Rejection::new(
                 ProblemCode::Unauthorized,
                 "Authorization: the bearer token is revoked or expired, or is neither a named token nor this node's api_token",

@@ -16,20 +16,29 @@ use crate::response::{Rejection, Response, create_json_response};
 const MAX_CHECK_BODY_BYTES: usize = 8 << 20;
 
 impl Requester {
-    /// Fails if the store is behind, and this caller may not accept the loss. Whatever such a store has
-    /// counts once anybody accepts it.
+    /// Fails unless this caller may restore. A restore writes what no other request can, such as
+    /// purges and their reversal, so this does not depend on the store's state.
     pub(super) async fn check_restore_access(
         &self,
         backend: &impl MemberBackend,
     ) -> Result<(), Rejection> {
-        if !backend.is_behind().await {
-            return Ok(());
-        }
         if !self.scopes.permits(Scope::Admin) {
-            let detail = "restoring to a store that is behind needs a token with the scope `admin`";
+            let detail = "restoring revisions, or to a store that is behind, needs a token with the scope `admin`";
             return Err(Rejection::new(ProblemCode::Forbidden, detail));
         }
         (self.check_approval(backend, ApprovalAction::AcceptLoss, None)).await
+    }
+
+    /// Like [`Self::check_restore_access`], for a request that is an ordinary one at a current store.
+    /// Whatever a store that is behind has counts once anybody accepts the loss.
+    pub(super) async fn check_restore_access_if_behind(
+        &self,
+        backend: &impl MemberBackend,
+    ) -> Result<(), Rejection> {
+        match backend.is_behind().await {
+            true => self.check_restore_access(backend).await,
+            false => Ok(()),
+        }
     }
 }
 

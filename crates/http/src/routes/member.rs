@@ -98,7 +98,7 @@ impl<B: MemberBackend> MemberRouter<B> {
                 self.reports.save_report(caller, body).await
             }
             (&Method::GET, "/v1/reports", _) if has_order(request.uri()) => {
-                let caller = authorize(Access::Read(Scope::Read)).await?;
+                let caller = authorize(Access::Read(Scope::Report)).await?;
                 self.reports
                     .list_recent_reports(caller, request.uri())
                     .await
@@ -222,7 +222,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::POST, "/v1/retraction-restores", _) => {
                 let (caller, body) = authorizer
-                    .guard_body(request, Access::Write(Scope::Report))
+                    .guard_body(request, Access::Write(Scope::Admin))
                     .await?;
                 self.reports.restore_retractions(caller, body).await
             }
@@ -231,7 +231,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::POST, "/v1/backup-keys", _) => {
                 let (caller, body) = authorizer
-                    .guard_body(request, Access::Write(Scope::Report))
+                    .guard_body(request, Access::Write(Scope::Admin))
                     .await?;
                 backup_keys::get_backup_key(&*self.backend, caller, body).await
             }
@@ -267,7 +267,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::POST, "/v1/dispute-backup", _) => {
                 let (caller, body) = authorizer
-                    .guard_body(request, Access::Write(Scope::Report))
+                    .guard_body(request, Access::Write(Scope::Admin))
                     .await?;
                 dispute_backup::restore_disputes(&*self.backend, caller, body).await
             }
@@ -284,7 +284,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::POST, "/v1/manifest-approvals", _) => {
                 let (caller, body) = authorizer
-                    .guard_body(request, Access::WithoutStore(Scope::Admin))
+                    .guard_body(request, Access::ManifestApproval)
                     .await?;
                 manifest_approval::approve_manifest(&*self.backend, caller, body).await
             }

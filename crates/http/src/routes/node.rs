@@ -72,7 +72,7 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 self.submit_manifest(body).await
             }
             (&Method::PUT, "/v1/attestation") => {
-                let (caller, body) = authorizer.guard_body(request, Access::Operation).await?;
+                let (caller, body) = authorizer.guard_body(request, Access::Attestation).await?;
                 self.attest_disk(caller, body).await
             }
             (&Method::PUT, "/v1/injection") => {

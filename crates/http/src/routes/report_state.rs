@@ -24,7 +24,7 @@ pub(super) async fn get_report_state(
     validate_report_id(&report_id)?;
     let saved = match parse_flag(uri, "restore")? {
         true => {
-            caller.check_restore_access(backend).await?;
+            caller.check_restore_access_if_behind(backend).await?;
             backend.get_report_for_restore(&report_id).await?
         }
         false => backend.get_report(&report_id, false).await?,

@@ -14,8 +14,8 @@ use nilhaven_api::limits::{
     MAX_PAGE_REPORTS,
 };
 use nilhaven_api::{
-    Allowance, ApprovalAction, AuditAction, FIRST_REVISION, FieldError, ProblemCode,
-    ReportBatchRequest, ReportBatchResponse, ReportOutcome, ReportPage, ReportReceipt,
+    Allowance, ApprovalAction, AuditAction, DERIVED_ID_PREFIX, FIRST_REVISION, FieldError,
+    ProblemCode, ReportBatchRequest, ReportBatchResponse, ReportOutcome, ReportPage, ReportReceipt,
     ReportRecord, ReportRequest, ReportSearchRequest, ReportState, RetractionRestore,
     RetractionRestoreReceipt, Rules, Scope, ValidReport, normalize_identifier, validate_report_id,
 };
@@ -56,7 +56,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         let (report, error_if_new) =
             validate_report(&request, Rules::Current, Some(self.get_unix_ms()))?;
         if let Some(error) = error_if_new {
-            self.reject_if_new(&report, error).await?;
+            self.reject_if_new(&caller, &report, error).await?;
         }
         let entry = caller
             .audit(AuditAction::Save)
@@ -68,7 +68,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .remove(0);
         let status = match receipt.outcome {
             ReportOutcome::Created => StatusCode::CREATED,
-            ReportOutcome::Conflict => return Err(self.describe_conflict(report).await),
+            ReportOutcome::Conflict => return Err(self.describe_conflict(&caller, report).await),
             _ => StatusCode::OK,
         };
         let mut response = create_json_response(&receipt);
@@ -77,7 +77,12 @@ impl<B: MemberBackend> ReportRoutes<B> {
     }
 
     /// A client that sets `confirmed_at` to the current time recognizes its own retry by that field.
-    async fn describe_conflict(&self, mut report: ValidReport) -> Rejection {
+    /// That confirms the rest of the content, so it needs the scope `read`.
+    async fn describe_conflict(&self, caller: &Requester, mut report: ValidReport) -> Rejection {
+        if !caller.scopes.permits(Scope::Read) {
+            let cause = "this ID belongs to a saved report with another confirmed_at or other content, which is unchanged; comparing them needs the scope read";
+            return reject_report_id(ProblemCode::ReportIdConflict, cause);
+        }
         if let Ok(Some(SavedReport {
             report: Some(saved),
             ..
@@ -110,21 +115,21 @@ impl<B: MemberBackend> ReportRoutes<B> {
         let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
         let mut batch: ReportBatchRequest = parse_json(&body)?;
         drop(body);
-        if batch.restore {
-            caller.check_restore_access(&*self.backend).await?;
-        }
+        // A restored first revision can replace a purge, so without the scope `admin` it is a plain save.
         let may_replace = |report: &ReportRequest| report.revision != FIRST_REVISION;
-        let has_report_scope = caller.scopes.permits(Scope::Report);
-        if batch.restore && !has_report_scope && batch.reports.iter().any(may_replace) {
-            let detail = "restoring an amended report needs a token with the scope `report`";
-            return Err(Rejection::new(ProblemCode::Forbidden, detail));
+        let is_restore = batch.restore
+            && (caller.scopes.permits(Scope::Admin)
+                || batch.partial.is_some()
+                || batch.reports.iter().any(may_replace));
+        if is_restore {
+            caller.check_restore_access(&*self.backend).await?;
+        } else if batch.restore {
+            caller
+                .check_restore_access_if_behind(&*self.backend)
+                .await?;
         }
         if batch.partial.is_some() && !batch.restore {
             return Err(FieldError::new("partial", "expected only with `restore`").into());
-        }
-        if batch.partial.is_some() && !caller.scopes.permits(Scope::Admin) {
-            let detail = "a batch with `partial` needs a token with the scope `admin`";
-            return Err(Rejection::new(ProblemCode::Forbidden, detail));
         }
         let (allowance, token_proofs) = (batch.allowance, std::mem::take(&mut batch.token_proofs));
         if !(token_proofs.is_empty() || batch.restore && token_proofs.len() == batch.reports.len())
@@ -132,14 +137,12 @@ impl<B: MemberBackend> ReportRoutes<B> {
             let cause = "expected one for each report, and only with `restore`";
             return Err(FieldError::new("token_proofs", cause).into());
         }
-        // A restored first revision can replace a purge, so without the scope `report` it is a plain save.
-        let restored_proofs =
-            (batch.restore && has_report_scope).then_some((token_proofs, batch.partial.take()));
+        let restored_proofs = is_restore.then_some((token_proofs, batch.partial.take()));
         let action = match batch.restore {
             true => AuditAction::Restore,
             false => AuditAction::Save,
         };
-        let reports = self.validate_batch(batch).await?;
+        let reports = self.validate_batch(&caller, batch).await?;
         let entry = caller
             .audit(action)
             .with_reports(reports.iter().map(|report| &report.report_id));
@@ -152,6 +155,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
 
     async fn validate_batch(
         &self,
+        caller: &Requester,
         batch: ReportBatchRequest,
     ) -> Result<Vec<ValidReport>, Rejection> {
         check_batch_size(&batch.reports)?;
@@ -172,7 +176,8 @@ impl<B: MemberBackend> ReportRoutes<B> {
                 report.add_canonical_forms();
             }
             if let Some(error) = error_if_new {
-                self.reject_if_new(&report, add_parent(error)).await?;
+                self.reject_if_new(caller, &report, add_parent(error))
+                    .await?;
             }
             reports.push(report);
         }
@@ -184,18 +189,22 @@ impl<B: MemberBackend> ReportRoutes<B> {
     }
 
     /// A report with a known ID passes, so that no clock or upgrade changes the answer to a retry.
+    /// The rejection has no audit entry, so it must not show an ID to a caller that cannot read it.
     async fn reject_if_new(
         &self,
+        caller: &Requester,
         report: &ValidReport,
         error: FieldError,
     ) -> Result<(), Rejection> {
+        let may_know_id =
+            caller.scopes.permits(Scope::Read) || report.report_id.starts_with(DERIVED_ID_PREFIX);
         match self.backend.get_report(&report.report_id, false).await {
-            Ok(Some(_)) => Ok(()),
-            Ok(None) if !self.backend.has_committee_time() => {
+            Ok(Some(saved)) if may_know_id || saved.report.as_ref() == Some(report) => Ok(()),
+            Ok(_) if !self.backend.has_committee_time() => {
                 let cause = "the node has not reached a majority of aggregators since its start";
                 Err(ReportError::NotSaved(cause.into()).into())
             }
-            Ok(None) => Err(error.into()),
+            Ok(_) => Err(error.into()),
             Err(cause) => Err(ReportError::NotSaved(cause.0).into()),
         }
     }
@@ -253,7 +262,9 @@ impl<B: MemberBackend> ReportRoutes<B> {
         let allows_unverified = parse_flag(uri, "unverified")?;
         let saved = match parse_flag(uri, "restore")? {
             true => {
-                caller.check_restore_access(&*self.backend).await?;
+                caller
+                    .check_restore_access_if_behind(&*self.backend)
+                    .await?;
                 self.backend.get_report_for_restore(&report_id).await?
             }
             false => {
@@ -298,7 +309,9 @@ impl<B: MemberBackend> ReportRoutes<B> {
     ) -> Result<Response, Rejection> {
         let is_restore = parse_flag(uri, "restore")?;
         if is_restore {
-            caller.check_restore_access(&*self.backend).await?;
+            caller
+                .check_restore_access_if_behind(&*self.backend)
+                .await?;
         }
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
         let entry = caller

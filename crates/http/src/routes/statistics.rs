@@ -67,7 +67,7 @@ async fn save_rows<B: MemberBackend>(
     is_restore: bool,
 ) -> Result<Response, Rejection> {
     let (scope, action) = match is_restore {
-        true => (Scope::Report, AuditAction::RestoreStatistics),
+        true => (Scope::Admin, AuditAction::RestoreStatistics),
         false => (Scope::Submit, AuditAction::RecordOutcomes),
     };
     let (caller, body) = authorizer.guard_body(request, Access::Write(scope)).await?;

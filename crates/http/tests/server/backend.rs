@@ -26,6 +26,10 @@ pub struct MockBackend {
     pub status_count: AtomicUsize,
     pub lacks_revocations: AtomicBool,
     pub is_token_revoked: AtomicBool,
+    /// The holders of named tokens, whose secrets are their names.
+    pub callers: Mutex<Vec<Caller>>,
+    pub approvals: Mutex<nilhaven_api::StoredApprovals>,
+    pub is_behind: AtomicBool,
     pub lacks_committee_time: AtomicBool,
     pub token_check_count: AtomicUsize,
     /// Token checks that need the store do not complete while a test holds the write lock.
@@ -94,10 +98,20 @@ impl NodeBackend for MockBackend {
         if matches!(credential, Credential::Secret(_)) && self.lease_lock.try_read().is_err() {
             return Err(Unavailable("an unknown token needs a lease".into()));
         }
-        let is_valid = matches!(credential, Credential::Config)
-            && !self.is_token_revoked.load(Ordering::SeqCst);
+        if let Credential::Secret(secret) = credential {
+            let callers = self.callers.lock();
+            return Ok((callers.iter().copied()).find(|caller| caller.name.as_bytes() == secret));
+        }
+        let is_valid = !self.is_token_revoked.load(Ordering::SeqCst);
         self.token_check_count.fetch_add(1, Ordering::SeqCst);
         Ok(is_valid.then(|| Caller::from_reserved_name(CONFIG_TOKEN_NAME)))
+    }
+
+    async fn wait_for_revocations(&self) -> Result<(), Unavailable> {
+        match self.lacks_revocations.load(Ordering::SeqCst) {
+            true => Err(Unavailable("the fence is unread".into())),
+            false => Ok(()),
+        }
     }
 
     fn get_time_range(&self) -> nilhaven_api::TimeRange {
@@ -207,6 +221,22 @@ impl MemberBackend for MockBackend {
         }
         self.audit_events.lock().push(event);
         Ok(())
+    }
+
+    async fn is_behind(&self) -> bool {
+        self.is_behind.load(Ordering::SeqCst)
+    }
+
+    async fn set_approval(
+        &self,
+        approval: nilhaven_api::Approval,
+    ) -> Result<nilhaven_api::ApprovalOutcome, ReportError> {
+        self.approvals.lock().verified.push(approval);
+        Ok(nilhaven_api::ApprovalOutcome::Applied)
+    }
+
+    async fn list_approvals(&self) -> Result<nilhaven_api::StoredApprovals, Unavailable> {
+        Ok(self.approvals.lock().clone())
     }
 
     async fn save_reports(

@@ -1,5 +1,6 @@
 //! Tests of the HTTP server on loopback, with a mock backend.
 
+mod access_policy;
 mod audit;
 mod authorization;
 mod backend;

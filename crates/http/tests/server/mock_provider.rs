@@ -1,14 +1,15 @@
-//! An OpenID Connect provider whose clock, keys and availability a test controls.
+//! An OpenID Connect provider whose headers, keys and availability a test controls.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http_body_util::Full;
+use hyper::HeaderMap;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use nilhaven_config::OidcSection;
@@ -18,7 +19,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 pub struct SigningKey {
-    id: &'static str,
+    pub id: Option<&'static str>,
     key: EncodingKey,
 }
 
@@ -26,7 +27,7 @@ impl SigningKey {
     pub fn generate(id: &'static str) -> Self {
         let pem = generate_ca(id).unwrap().private_key_pem;
         let key = EncodingKey::from_ec_der(parse_private_key(&pem).unwrap().secret_der());
-        Self { id, key }
+        Self { id: Some(id), key }
     }
 
     pub fn to_jwk(&self) -> Value {
@@ -37,7 +38,7 @@ impl SigningKey {
 
     pub fn sign_claims(&self, claims: &Value) -> String {
         let mut header = Header::new(Algorithm::ES256);
-        header.kid = Some(self.id.to_owned());
+        header.kid = self.id.map(str::to_owned);
         jsonwebtoken::encode(&header, claims, &self.key).unwrap()
     }
 }
@@ -45,7 +46,10 @@ impl SigningKey {
 #[derive(Default)]
 pub struct ProviderState {
     pub keys: Vec<Value>,
-    pub clock_offset: SignedDuration,
+    pub access_token_issuer: Option<&'static str>,
+    /// The only ones of a response, which has no `Date` by default.
+    pub response_headers: HeaderMap,
+    pub last_request_headers: HeaderMap,
     pub is_down: bool,
 }
 
@@ -65,10 +69,17 @@ impl MockProvider {
         let server = provider.clone();
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                let response = server.create_response();
-                let service =
-                    service_fn(move |_| std::future::ready(Ok::<_, Infallible>(response.clone())));
-                tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+                let server = server.clone();
+                let service = service_fn(move |request: hyper::Request<_>| {
+                    server.state.lock().last_request_headers = request.headers().clone();
+                    std::future::ready(Ok::<_, Infallible>(server.create_response()))
+                });
+                let mut builder = http1::Builder::new();
+                tokio::spawn(
+                    builder
+                        .auto_date_header(false)
+                        .serve_connection(TokioIo::new(stream), service),
+                );
             }
         });
         provider
@@ -77,27 +88,29 @@ impl MockProvider {
     /// Returns one document that is both the metadata and the key set.
     fn create_response(&self) -> hyper::Response<Full<Bytes>> {
         let state = self.state.lock();
-        let date = jiff::fmt::rfc2822::DateTimePrinter::new()
-            .timestamp_to_rfc9110_string(&(Timestamp::now() + state.clock_offset));
-        let body = json!({"issuer": self.issuer, "jwks_uri": self.issuer, "keys": state.keys});
-        hyper::Response::builder()
+        let body = json!({
+            "issuer": self.issuer, "access_token_issuer": state.access_token_issuer,
+            "jwks_uri": self.issuer, "keys": state.keys,
+        });
+        let mut response = hyper::Response::builder()
             .status(if state.is_down { 503 } else { 200 })
-            .header("date", date.unwrap())
             .body(body.to_string().into())
-            .unwrap()
+            .unwrap();
+        *response.headers_mut() = state.response_headers.clone();
+        response
     }
 
     pub fn create_settings(&self) -> OidcSection {
         let text = format!(
-            "issuer = '{}'\naudience = 'api'\nroles.payments = ['query']",
+            "issuer = '{}'\naudience = 'api'\nroles.payments = ['query']\nroles.operators = ['admin']",
             self.issuer
         );
         toml::from_str(&text).unwrap()
     }
 
-    /// Returns the claims of a token that expires in an hour by the provider's clock.
+    /// Returns the claims of a token that expires in an hour.
     pub fn create_claims(&self) -> Value {
-        let now_s = (Timestamp::now() + self.state.lock().clock_offset).as_second();
+        let now_s = Timestamp::now().as_second();
         json!({"iss": self.issuer, "aud": "api", "sub": "user-1", "roles": ["other", "payments"], "exp": now_s + 3600})
     }
 }

@@ -1,9 +1,16 @@
-//! Access tokens of a provider that is absent, changes its keys, or has another time than the node.
+//! Access tokens of a provider that is absent, changes its keys, or departs from the common formats.
 
-use jiff::{SignedDuration, Timestamp};
-use jsonwebtoken::{EncodingKey, Header};
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use futures::FutureExt;
+use jiff::Timestamp;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use nilhaven_api::TimeRange;
 use nilhaven_config::OidcSection;
-use nilhaven_http::{OidcVerifier, ServerOptions};
+use nilhaven_http::{OidcVerifier, ServerOptions, TokenContext};
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -28,6 +35,7 @@ async fn start_provider() -> (MockProvider, SigningKey) {
 
 async fn start_node(settings: OidcSection) -> TestNode {
     let options = ServerOptions {
+        requires_approval: true,
         oidc: Some(OidcVerifier::start(settings).unwrap()),
         ..ServerOptions::new(TOKEN)
     };
@@ -71,6 +79,23 @@ async fn token_needs_a_valid_signature_issuer_audience_lifetime_and_role() {
         ("exp", Value::Null, 401, "`exp`"),
         ("nbf", json!(now_s + 1800), 401, "not valid yet"),
         ("sub", json!(""), 401, "`sub`"),
+        ("typ", json!("Bearer"), 200, ""),
+        ("nonce", json!("n-1"), 200, ""),
+        ("typ", json!("ID"), 401, "`typ`"),
+        ("token_use", json!("id"), 401, "`token_use`"),
+        (
+            "at_hash",
+            json!("x3Qm0b1fN2kT8vYcLr5aWg"),
+            401,
+            "is an ID token",
+        ),
+        (
+            "cnf",
+            json!({"x5t#S256": "A".repeat(43)}),
+            401,
+            "http.tls.client_ca",
+        ),
+        ("cnf", json!({"jkt": "A".repeat(43)}), 401, "DPoP"),
         ("roles", json!("former payments"), 403, "none of the roles"),
     ] {
         let mut claims = provider.create_claims();
@@ -148,25 +173,220 @@ async fn name_and_roles_come_from_the_configured_claims() {
 
 #[tokio::test]
 async fn token_that_has_expired_by_either_clock_is_not_accepted() {
-    for offset_hours in [2, -2] {
-        let (provider, key) = start_provider().await;
-        let earlier_claims = provider.create_claims();
-        provider.state.lock().clock_offset = SignedDuration::from_hours(offset_hours);
-        let claims = match offset_hours > 0 {
-            true => earlier_claims,
-            false => provider.create_claims(),
-        };
-        let node = start_node(provider.create_settings()).await;
+    const HOUR_MS: i64 = 3_600_000;
+    let (provider, key) = start_provider().await;
+    let node = start_node(provider.create_settings()).await;
+    // The times are in hours from the wall clock's.
+    for (expiry, [earliest, latest], expected_status, has_verdict) in [
+        (1, [2, 2], 503, false),
+        (-1, [-2, -2], 503, false),
+        (-1, [0, 0], 401, false),
+        (1, [0, 2], 200, false),
+        (1, [-720, 0], 200, true),
+    ] {
+        let now_ms = Timestamp::now().as_millisecond();
+        let range = TimeRange::between(now_ms + earliest * HOUR_MS, now_ms + latest * HOUR_MS);
+        *node.backend.time_range.lock() = Some(range);
+        let mut claims = provider.create_claims();
+        claims["exp"] = json!((now_ms + expiry * HOUR_MS) / 1000);
+        claims["nbf"] = json!((now_ms - 3 * HOUR_MS) / 1000);
         let token = key.sign_claims(&claims);
         let (status, detail) = check_token_with_keys(&node, &token).await;
-        assert!(
-            status == 503 && detail.contains("which differ by"),
-            "{status} {detail}"
+        assert_eq!(status, expected_status, "{range:?}: {detail}");
+        assert_eq!(
+            status == 503,
+            detail.contains("which differ by"),
+            "{detail}"
         );
         node.send_with_token("POST /v1/verdicts", Some(&token), QUERY)
             .await;
-        assert!(node.backend.queries.lock().is_empty());
+        assert_eq!(
+            node.backend.queries.lock().pop().is_some(),
+            has_verdict,
+            "{range:?}"
+        );
     }
+}
+
+#[tokio::test]
+async fn keys_are_requested_past_caches_and_their_headers_set_no_time() {
+    let (provider, key) = start_provider().await;
+    for headers in [
+        &[][..],
+        &[
+            ("date", "Sat, 01 Jan 2000 00:00:00 GMT"),
+            ("age", "4000000000"),
+        ],
+    ] {
+        let headers = headers
+            .iter()
+            .map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        provider.state.lock().response_headers = headers.collect();
+        let node = start_node(provider.create_settings()).await;
+        let token = key.sign_claims(&provider.create_claims());
+        assert_eq!(check_token_with_keys(&node, &token).await.0, 200);
+    }
+    let headers = provider.state.lock().last_request_headers.clone();
+    assert_eq!(headers["cache-control"], "no-cache");
+    assert!(headers["user-agent"].as_bytes().starts_with(b"nilhaven/"));
+}
+
+#[tokio::test]
+async fn access_token_issuer_replaces_the_issuer_of_id_tokens() {
+    const ISSUER: &str = "http://adfs.example/adfs/services/trust";
+    let (provider, key) = start_provider().await;
+    provider.state.lock().access_token_issuer = Some(ISSUER);
+    let node = start_node(provider.create_settings()).await;
+    let mut claims = provider.create_claims();
+    assert_eq!(
+        check_token_with_keys(&node, &key.sign_claims(&claims))
+            .await
+            .0,
+        401
+    );
+    claims["iss"] = json!(ISSUER);
+    assert_eq!(
+        check_token_with_keys(&node, &key.sign_claims(&claims))
+            .await
+            .0,
+        200
+    );
+}
+
+#[tokio::test]
+async fn ed25519_has_two_algorithm_names() {
+    let (provider, _) = start_provider().await;
+    let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    let public_key = URL_SAFE_NO_PAD.encode(pair.public_key_raw());
+    provider.state.lock().keys =
+        vec![json!({"kty": "OKP", "crv": "Ed25519", "alg": "Ed25519", "x": public_key})];
+    let node = start_node(provider.create_settings()).await;
+    let key = EncodingKey::from_ed_der(pair.serialized_der());
+    for (name, expected_status) in [("EdDSA", 200), ("Ed25519", 200), ("Ed448", 401)] {
+        let parts = [json!({"alg": name}), provider.create_claims()];
+        let signed_part = parts
+            .map(|part| URL_SAFE_NO_PAD.encode(part.to_string()))
+            .join(".");
+        let signature = jsonwebtoken::crypto::sign(signed_part.as_bytes(), &key, Algorithm::EdDSA);
+        let token = format!("{signed_part}.{}", signature.unwrap());
+        let (status, detail) = check_token_with_keys(&node, &token).await;
+        assert_eq!(
+            (status, detail.contains("`alg`")),
+            (expected_status, expected_status == 401),
+            "{name}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn key_that_is_replaced_without_a_new_id_is_fetched_at_once() {
+    for id in [None, Some("same")] {
+        let (provider, _) = start_provider().await;
+        let node = start_node(provider.create_settings()).await;
+        for _ in 0..2 {
+            let mut key = SigningKey::generate("unused");
+            key.id = id;
+            provider.state.lock().keys = vec![key.to_jwk()];
+            let token = key.sign_claims(&provider.create_claims());
+            assert_eq!(check_token_with_keys(&node, &token).await.0, 200, "{id:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn user_cannot_approve_their_own_request_under_another_name() {
+    let (provider, key) = start_provider().await;
+    let mut settings = provider.create_settings();
+    settings.name_claim = Some("login".into());
+    let node = start_node(settings).await;
+    let now_ms = Timestamp::now().as_millisecond();
+    *node.backend.time_range.lock() = Some(TimeRange::between(now_ms, now_ms));
+    let create_token = |subject: &str, login: Option<&str>| {
+        let mut claims = provider.create_claims();
+        (claims["sub"], claims["login"], claims["roles"]) =
+            (json!(subject), json!(login), json!("operators"));
+        key.sign_claims(&claims)
+    };
+    check_token_with_keys(&node, &create_token("user-1", None)).await;
+    for (approver, login, expected_status) in [
+        (("user-1", None), Some("alice"), 403),
+        (("user-1", Some("alice")), None, 403),
+        (("user-1", Some("alice")), Some("renamed"), 403),
+        (("user-2", Some("bob")), Some("alice"), 200),
+    ] {
+        node.backend.approvals.lock().verified.clear();
+        let caller = format!("oidc:{}", login.unwrap_or("user-1"));
+        let grant =
+            json!({"caller": caller, "action": "export", "expires_at": "2200-01-01T00:00:00Z"});
+        let token = create_token(approver.0, approver.1);
+        node.send_with_token("POST /v1/approvals", Some(&token), &grant.to_string())
+            .await;
+        let token = create_token("user-1", login);
+        let reply = node
+            .send_with_token("GET /v1/reports", Some(&token), "")
+            .await;
+        assert_eq!(reply.status, expected_status, "{approver:?} for {caller}");
+    }
+    let list = node
+        .send_request("GET /v1/approvals", "")
+        .await
+        .parse_json();
+    assert_eq!(list["approvals"][0]["approver"], "oidc:bob");
+}
+
+#[tokio::test]
+async fn roles_that_the_provider_has_omitted_are_named_in_the_rejection() {
+    let (provider, key) = start_provider().await;
+    let node = start_node(provider.create_settings()).await;
+    let mut claims = provider.create_claims();
+    (claims["roles"], claims["_claim_names"]) = (Value::Null, json!({"roles": "src1"}));
+    let (status, detail) = check_token_with_keys(&node, &key.sign_claims(&claims)).await;
+    assert!(status == 403 && detail.contains("_claim_names"), "{detail}");
+}
+
+#[tokio::test]
+async fn forged_tokens_of_unauthenticated_connections_leave_the_calling_thread() {
+    let (provider, key) = start_provider().await;
+    let verifier = OidcVerifier::start(provider.create_settings()).unwrap();
+    let mut context = TokenContext {
+        time_range: TimeRange::UNKNOWN,
+        allows_time_in_doubt: false,
+        certificate_hash: None,
+        is_connection_authenticated: true,
+    };
+    let create_token = |key: &SigningKey| key.sign_claims(&provider.create_claims());
+    let first_token = create_token(&key);
+    while verifier
+        .find_user(first_token.as_bytes(), &context)
+        .await
+        .is_err()
+    {}
+    let forged_token = create_token(&SigningKey::generate("first"));
+    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let measure_checks = |context: &TokenContext, count| {
+        let start = read_cpu_time();
+        for _ in 0..count {
+            let _ = verifier
+                .find_user(forged_token.as_bytes(), context)
+                .now_or_never();
+        }
+        read_cpu_time() - start
+    };
+    let inline_time = measure_checks(&context, 200);
+    context.is_connection_authenticated = false;
+    let limited_time = measure_checks(&context, 200);
+    assert!(
+        limited_time * 2 < inline_time,
+        "{limited_time:?} and {inline_time:?}"
+    );
+
+    let mut claims = provider.create_claims();
+    claims["sub"] = json!("user-2");
+    let token = key.sign_claims(&claims);
+    verifier
+        .find_user(token.as_bytes(), &context)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

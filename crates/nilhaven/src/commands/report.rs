@@ -281,7 +281,7 @@ async fn save_or_repeat_report(
     {
         return Ok(create_receipt(ReportOutcome::Duplicate));
     }
-    // The node may have been unable to compare the reports, as release 0.4.0 is.
+    // The node may have been unable to compare the reports, and compares none without the scope `read`.
     match client.get_report(&report.report_id).await {
         Ok(saved) => report.confirmed_at = saved.report.confirmed_at,
         Err(error) => {

@@ -372,13 +372,19 @@ fn a_report_is_saved_queried_and_retracted() {
 fn a_repeated_report_command_has_the_content_of_the_first() {
     let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
     let [reporter, ..] = create_clis(&cluster, &directory);
-    let created = reporter.run_for_json("token create cases --scope submit");
+    let created = reporter.run_for_json("token create cases --scope submit --scope read");
     let token = created["token"].as_str().unwrap();
     let report = format!("report --token {token} --id a --category other device:d-1");
     for outcome in ["created", "duplicate"] {
         assert_eq!(reporter.run_for_json(&report)["outcome"], outcome);
     }
     reporter.assert_failure(&format!("{report} device:d-2"), "report_id_conflict");
+    let created = reporter.run_for_json("token create feed --scope submit");
+    let guess = report.replace(token, created["token"].as_str().unwrap());
+    reporter.assert_failure(
+        &format!("{guess} --confirmed-at 2025-01-01"),
+        "needs the scope read",
+    );
 
     // Release 0.4.0 saved the second report with this expiry.
     let report = "report --category other device:d-1 --expires-at";

@@ -192,12 +192,7 @@ fn tokens_have_scopes_and_stay_revoked_on_a_rebuilt_node() {
         ("GET", "/v1/reports/case-1", "", [403, 200, 200, 403]),
         ("DELETE", "/v1/reports/case-1", "", [403, 200, 403, 403]),
         ("GET", "/v1/reports", "", [403; 4]),
-        (
-            "POST",
-            "/v1/retraction-restores",
-            "{}",
-            [403, 422, 403, 403],
-        ),
+        ("POST", "/v1/retraction-restores", "{}", [403; 4]),
         ("POST", "/v1/report-purges", "{}", [403; 4]),
         ("POST", "/v1/compactions", "{}", [403; 4]),
         ("GET", "/v1/tokens", "", [403; 4]),
@@ -319,7 +314,14 @@ fn tokens_and_revocations_survive_empty_data_directories_and_a_restore() {
         cluster.set_recovery_token(node);
     }
     restart_with_empty_data(true);
-    assert_statuses(&[&operator], 401);
+    for node in NODES {
+        wait_until("the refusal of a token that may be lost", || {
+            let response = cluster.send_with_token(node, &operator, "GET", "/v1/tokens", "");
+            assert_eq!(response.status, 503);
+            let is_unknown = response.text.contains("the token is unknown");
+            is_unknown.then_some(()).ok_or(response)
+        });
+    }
     let output = run(RECOVERY_TOKEN, &restore);
     assert!(
         output.ends_with("active API tokens: operator, payments"),

@@ -631,7 +631,7 @@ fn verdicts_omit_a_current_member_from_its_first_restored_report_until_the_resto
 }
 
 #[test]
-fn restore_with_a_submit_token_does_not_revive_a_purged_report() {
+fn restore_without_the_scope_admin_does_not_revive_a_purged_report() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     let send_request = |path, body: Value| {
         (cluster.send_until_available(NODES[0], "POST", path, &body.to_string())).json
@@ -644,7 +644,7 @@ fn restore_with_a_submit_token_does_not_revive_a_purged_report() {
         let receipt = send_request("/v1/report-purges", purge);
         (receipt["purged"] == 1).then_some(()).ok_or(receipt)
     });
-    let request = serde_json::json!({"name": "feed", "scopes": ["submit"]});
+    let request = serde_json::json!({"name": "feed", "scopes": ["report"]});
     let token = send_request("/v1/tokens", request)["token"].take();
     let directory = TestDirectory::create();
     let path = directory.join("reports.csv").display().to_string();

@@ -184,6 +184,44 @@ fn lose_node_files(cluster: &TestCluster) -> std::path::PathBuf {
     token_file
 }
 
+/// Returns a cluster whose member has lost every copy of a token's hash, and that token.
+fn lose_named_token() -> (TestCluster, String) {
+    let cluster = start_cluster();
+    let config = cluster.file.get_api_token(NODE).unwrap();
+    let token = run_command(
+        &cluster,
+        config,
+        &["token", "create", "payments", "--scope=query"],
+    );
+    lose_node_files(&cluster);
+    (cluster, token)
+}
+
+#[test]
+fn token_that_the_store_may_have_lost_gets_503_until_the_loss_is_accepted() {
+    let (cluster, token) = lose_named_token();
+    wait_until("a response that names the cause", || {
+        let response = cluster.send_with_token(NODE, &token, "GET", "/v1/status", "");
+        assert_eq!(response.status, 503);
+        let detail = response.json["detail"].to_string();
+        detail
+            .contains("the token is unknown")
+            .then_some(())
+            .ok_or(detail)
+    });
+    run_command(&cluster, RECOVERY_TOKEN, &["accept-loss"]);
+    assert_eq!(get_status_code(&cluster, &token), 401);
+}
+
+/// See journal/bugs/lost-volumes-reject-named-tokens.md.
+#[test]
+#[should_panic(expected = "the named token does not work")]
+fn known_issue_named_token_does_not_outlast_the_loss_of_every_volume() {
+    let (cluster, token) = lose_named_token();
+    let response = cluster.send_with_token(NODE, &token, "GET", "/v1/status", "");
+    assert_eq!(response.status, 200, "the named token does not work");
+}
+
 #[test]
 fn config_stays_revoked_without_any_disk_and_after_the_restore_of_an_earlier_backup() {
     for is_token_in_backup in [true, false] {

@@ -217,11 +217,16 @@ impl NodeBackend for Node {
     ) -> Result<Option<Caller>, Unavailable> {
         let caller = self.store.find_caller(credential, freshness).await;
         caller.map_err(|cause| match cause {
-            Unavailability::UncertainTokenExpiry | Unavailability::UnknownRevocations | Unavailability::UnreadFence => Unavailable(cause.to_string()),
+            Unavailability::UncertainTokenExpiry | Unavailability::UnknownRevocations | Unavailability::UnreadFence | Unavailability::UnknownToken => Unavailable(cause.to_string()),
             _ => Unavailable(format!(
                 "the report store is unavailable, so the member's other nodes cannot confirm the bearer token: {cause}"
             ))
         })
+    }
+
+    async fn wait_for_revocations(&self) -> Result<(), Unavailable> {
+        (self.store.wait_for_fenced_revocations().await)
+            .map_err(|cause| Unavailable(cause.to_string()))
     }
 
     fn get_time_range(&self) -> nilhaven_api::TimeRange {
@@ -654,7 +659,7 @@ impl MemberBackend for Node {
         (self.store.set_approval(approval).await).map_err(convert_write_error)
     }
 
-    async fn list_approvals(&self) -> Result<Vec<nilhaven_api::Approval>, Unavailable> {
+    async fn list_approvals(&self) -> Result<nilhaven_api::StoredApprovals, Unavailable> {
         (self.store.list_approvals().await).map_err(convert_read_error)
     }
 

@@ -101,7 +101,9 @@ impl Store {
             return Err(Unavailability::UnverifiedHistory);
         }
         let Some(record) = record else {
-            return Ok(None);
+            let is_final =
+                node.history.is_current() || node.history.fence.facts.borrow().is_revoked(&hash);
+            return is_final.then_some(None).ok_or(Unavailability::UnknownToken);
         };
         let is_valid = is_valid(record).ok_or(Unavailability::UncertainTokenExpiry)?;
         Ok(is_valid.then_some(record.holder))
@@ -112,6 +114,20 @@ impl Store {
     /// In a group of over three nodes, that read must also follow the last restart of the group.
     pub fn knows_earlier_revocations(&self) -> bool {
         knows_earlier_revocations(&self.inner.node)
+    }
+
+    /// Waits until this process has read the fence, unless its marker shows that the disk has been intact since an earlier
+    /// read. Unlike [`Self::knows_earlier_revocations`], that needs no running group.
+    pub async fn wait_for_fenced_revocations(&self) -> Result<(), Unavailability> {
+        let task = |node: Arc<Node>| async move {
+            let fence = &node.history.fence;
+            if !fence.is_enabled() || node.directory.attestor.has_verified_history() {
+                return Ok(());
+            }
+            (tokio::time::timeout(node.get_request_timeout(), fence.wait_for_first_read()).await)
+                .map_err(|_| Unavailability::UnreadFence)
+        };
+        self.run_on_store_thread(task).await
     }
 
     /// Returns whether [`Self::find_caller`] can answer with [`TokenFreshness::Confirmed`].

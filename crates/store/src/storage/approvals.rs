@@ -3,7 +3,7 @@
 use std::io;
 
 use nilhaven_api::limits::MAX_APPROVALS;
-use nilhaven_api::{Approval, ApprovalOutcome, ApprovalRequest};
+use nilhaven_api::{Approval, ApprovalOutcome, ApprovalRequest, StoredApprovals};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{PROGRESS_KEY, Progress};
@@ -29,11 +29,13 @@ struct ApprovalRow {
 }
 
 impl ApprovalRow {
-    fn drop_inherited(&mut self, generation: u32) {
+    /// Removes and returns the approvals that were granted before `generation`.
+    fn drop_inherited(&mut self, generation: u32) -> Vec<Approval> {
         let (recent_generation, grants) = &self.recent;
-        (self.approvals).retain(|approval| {
-            *recent_generation == generation && grants.contains(&approval.grant)
-        });
+        let is_inherited = |approval: &mut Approval| {
+            *recent_generation != generation || !grants.contains(&approval.grant)
+        };
+        self.approvals.extract_if(.., is_inherited).collect()
     }
 }
 
@@ -95,14 +97,18 @@ impl Transaction<'_> {
 }
 
 impl State {
-    /// Returns the approvals. Unless `is_history_verified`, those of earlier generations are omitted.
-    pub(crate) fn read_approvals(&self, is_history_verified: bool) -> io::Result<Vec<Approval>> {
+    /// Returns the approvals. Unless `is_history_verified`, those of earlier generations are unverified.
+    pub(crate) fn read_approvals(&self, is_history_verified: bool) -> io::Result<StoredApprovals> {
         let mut row: ApprovalRow = self.read_value(APPROVALS_KEY)?.unwrap_or_default();
+        let mut unverified = Vec::new();
         if !is_history_verified {
             let progress = self.read_value(PROGRESS_KEY)?.unwrap_or_default();
-            row.drop_inherited(get_applied_generation(&progress));
+            unverified = row.drop_inherited(get_applied_generation(&progress));
         }
-        Ok(row.approvals)
+        Ok(StoredApprovals {
+            verified: row.approvals,
+            unverified,
+        })
     }
 }
 

@@ -456,9 +456,11 @@ async fn older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence() {
     let caller = store.find_caller(credential, Current).await;
     assert!(caller.is_err(), "the revoked token is accepted");
     assert!(!store.knows_earlier_revocations());
+    assert!(store.wait_for_fenced_revocations().await.is_err());
 
     store.set_fence_tags(fence.list_tags());
     store.record_fence_read(|| Duration::ZERO);
+    store.wait_for_fenced_revocations().await.unwrap();
     assert!(store.knows_earlier_revocations());
     assert_eq!(store.find_caller(credential, Current).await, Ok(None));
     let caller = store.find_caller(Credential::Config, Current).await;

@@ -55,7 +55,7 @@ async fn set_approval(
 }
 
 async fn list_approved_actions(store: &Store) -> Vec<ApprovalAction> {
-    let approvals = store.list_approvals().await.unwrap().into_iter();
+    let approvals = store.list_approvals().await.unwrap().verified.into_iter();
     approvals.map(|approval| approval.grant.action).collect()
 }
 
@@ -172,6 +172,7 @@ async fn old_disks_revive_no_approval_before_or_after_an_accepted_loss() {
     member.wait_for_error(HistoryError::Behind).await;
     let store = member.group.get_store(0);
     assert_eq!(list_approved_actions(store).await, []);
+    assert_eq!(store.list_approvals().await.unwrap().unverified, []);
     let result = set_approval(store, Purge, 0).await;
     assert!(
         matches!(result, Err(StoreError::ProvisionalWithdrawal)),
@@ -182,6 +183,21 @@ async fn old_disks_revive_no_approval_before_or_after_an_accepted_loss() {
     assert!(store.accept_loss(None).await.unwrap());
     wait_until("the store is current", || store.check_history().is_ok()).await;
     assert_eq!(list_approved_actions(store).await, [AcceptLoss]);
+}
+
+#[tokio::test]
+async fn inherited_approval_is_unverified_without_the_aggregators() {
+    let mut member = Member::start(1).await;
+    (set_approval(member.group.get_store(0), ApprovalAction::Export, FUTURE_S).await).unwrap();
+    member.group.kill_all();
+    member.group.start_all().await;
+    let store = member.group.get_store(0);
+    store.enable_fence([0; 32]);
+    let approvals = store.list_approvals().await.unwrap();
+    assert_eq!(
+        (approvals.verified.len(), approvals.unverified.len()),
+        (0, 1)
+    );
 }
 
 #[tokio::test]

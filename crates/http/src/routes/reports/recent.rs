@@ -2,7 +2,7 @@
 
 use hyper::Uri;
 use nilhaven_api::limits::MAX_PAGE_REPORTS;
-use nilhaven_api::{AuditAction, FieldError};
+use nilhaven_api::{ApprovalAction, AuditAction, FieldError};
 
 use super::{ReportRoutes, build_page, parse_flag};
 use crate::MemberBackend;
@@ -22,6 +22,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         caller: Requester,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
+        (caller.check_approval(&*self.backend, ApprovalAction::Export, None)).await?;
         let [order, after, limit, _] =
             parse_parameters(uri, ["order", "after", "limit", "unverified"])?;
         if order.as_deref() != Some("newest") {

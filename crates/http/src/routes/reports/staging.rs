@@ -29,7 +29,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             token_proofs: Vec::new(),
             partial: None,
         };
-        let reports = self.validate_batch(batch).await?;
+        let reports = self.validate_batch(&caller, batch).await?;
         let (report_ids, mut positions) = (list_report_ids(&reports), Vec::new());
         let entry = caller.audit(AuditAction::Stage).with_reports(&report_ids);
         entry.record(&*self.backend).await?;
