@@ -15,6 +15,8 @@ const RECOGNIZABLE_TYPES: [IdentifierType; 5] = [
     IdentifierType::Phone,
     IdentifierType::Ip,
 ];
+/// Any other letters before digits are taken for a reference, such as `INC0012345678`.
+const TYPE_LABELS: [&str; 6] = ["iban", "card", "pan", "phone", "tel", "ip"];
 
 pub(super) fn parse_reason(headers: &HeaderMap) -> Result<Option<String>, FieldError> {
     let reject = |cause: &str| FieldError::new("Nilhaven-Reason", cause);
@@ -42,14 +44,32 @@ pub(super) fn parse_reason(headers: &HeaderMap) -> Result<Option<String>, FieldE
     Ok(Some(reason.trim().to_owned()).filter(|reason| !reason.is_empty()))
 }
 
+/// Returns `text` after its first colon, or else after the name of a type.
+fn strip_label(text: &str) -> Option<&str> {
+    let strip_name = |name: &&str| {
+        let (prefix, rest) = text.split_at_checked(name.len())?;
+        prefix.eq_ignore_ascii_case(name).then_some(rest)
+    };
+    (text.split_once(':').map(|(_, rest)| rest)).or_else(|| TYPE_LABELS.iter().find_map(strip_name))
+}
+
 /// Returns whether consecutive words of `text` are a valid identifier of a recognizable type.
 pub(super) fn contains_identifier(text: &str) -> bool {
-    let is_identifier = |candidate: &str| {
+    let is_valid = |candidate: &str| {
         (RECOGNIZABLE_TYPES.iter())
             .any(|&kind| Rules::Current.normalize(kind, candidate, None).is_ok())
     };
+    let is_identifier =
+        |candidate: &str| is_valid(candidate) || strip_label(candidate).is_some_and(is_valid);
     // The first split leaves addresses whole, and the second separates a number from a prefix such as `card-`.
-    ["@.:+-_", "+"].into_iter().any(|inner_punctuation| {
+    // The others do that for an email or IPv4 address, and for an IPv6 address.
+    let splits = [
+        ("@.:+-_", true),
+        ("+", true),
+        ("@.", text.contains('.')),
+        (":", text.contains(':')),
+    ];
+    (splits.into_iter().filter(|(_, is_needed)| *is_needed)).any(|(inner_punctuation, _)| {
         let words: Vec<_> = text
             .split(|character: char| {
                 !character.is_alphanumeric() && !inner_punctuation.contains(character)
@@ -83,6 +103,16 @@ mod tests {
             "asked by <jane.doe@example.com>, today",
             "call +44 20 7946 0123 first",
             "login from 81.2.69.142.",
+            "erasure request for email:jane.doe@example.com",
+            "jane@example.com:cleared",
+            "ip:81.2.69.142",
+            "ip:2a00:1450:4009:81f::200e",
+            "ip-2a00:1450:4009:81f::200e",
+            "case_77_81.2.69.142",
+            "from 81.2.69.142:8443",
+            "Card4539148803436467",
+            "IBANGB82WEST12345698765432",
+            "tel+44 20 7946 0123",
             "login from 2a00:1450:4009:81f::200e",
         ] {
             assert!(contains_identifier(text), "{text}");
@@ -90,6 +120,7 @@ mod tests {
         for text in [
             "",
             "case-2291",
+            "ticket:4711, see 4.2.1 of 2027-01-09T10:30:05Z",
             "CASE-2027-000123, INC0012345678",
             "GDPR Art. 17 request of 2027-01-09 10:30",
             "import-9f86d081884c7d659a2feaa0c55ad015",

@@ -45,6 +45,9 @@ enum Action {
         /// Check this output of `audit list --json` instead of the nodes.
         #[arg(long)]
         file: Option<PathBuf>,
+        /// The newest entry of the previous archive, unless the file starts with entry 1.
+        #[arg(long, value_name = "SEQUENCE:HASH", value_parser = parse_position, requires = "file")]
+        after: Option<AuditPosition>,
     },
     /// Delete the entries up to a position. Archive them first.
     Prune {
@@ -94,14 +97,17 @@ pub fn run_audit(args: AuditArgs) -> anyhow::Result<()> {
         Action::Verify {
             expect,
             file: Some(path),
+            after,
         } => {
-            let chain = verify_file(&path, expect.as_slice());
+            let chain = verify_file(&path, after.unwrap_or_default(), expect.as_slice());
             let source = path.display().to_string();
             chain
                 .with_context(|| format!("cannot verify {source}"))?
                 .print(args.json, &source)
         }
-        Action::Verify { expect, file: None } => {
+        Action::Verify {
+            expect, file: None, ..
+        } => {
             let config = args.connection.load_config()?;
             let mut expected = Vec::from_iter(expect);
             for url in &config.urls {
@@ -126,14 +132,30 @@ pub fn run_audit(args: AuditArgs) -> anyhow::Result<()> {
     }
 }
 
+/// Quotes `text` if it could pass for other fields of a line. Those after the detail contain `=`.
+fn quote_text(text: &str, allows_spaces: bool) -> String {
+    let is_plain = |word: &str| {
+        !word.is_empty()
+            && word
+                .bytes()
+                .all(|byte| byte.is_ascii_graphic() && !b"\"=".contains(&byte))
+    };
+    match is_plain(text) || allows_spaces && text.split(' ').all(is_plain) {
+        true => text.to_owned(),
+        false => format!("{text:?}"),
+    }
+}
+
 fn format_entry(entry: &AuditEntry) -> String {
     let time = (entry.time).map_or("unknown time".to_owned(), |time| format!("{time:.0}"));
     let mut text = format!(
         "{:>6} {time} {} {}",
-        entry.sequence, entry.caller, entry.action
+        entry.sequence,
+        quote_text(&entry.caller, false),
+        quote_text(&entry.action, false)
     );
     match (&entry.detail, entry.report_count) {
-        (Some(detail), _) => text += &format!(" {detail}"),
+        (Some(detail), _) => text += &format!(" {}", quote_text(detail, true)),
         (None, 0) => {}
         (None, report_count) => text += &format!(" reports={report_count}"),
     }
@@ -221,16 +243,88 @@ async fn verify_node(client: &Client, expected: &[AuditPosition]) -> anyhow::Res
     chain.finish()
 }
 
-fn verify_file(path: &Path, expected: &[AuditPosition]) -> anyhow::Result<Chain> {
-    let mut chain = None;
-    for (index, line) in BufReader::new(File::open(path)?).lines().enumerate() {
-        let entry: AuditEntry = serde_json::from_str(&line?)
-            .with_context(|| format!("line {} is not an audit entry", index + 1))?;
-        let start = AuditPosition {
-            sequence: entry.sequence.saturating_sub(1),
-            hash: entry.previous_hash,
-        };
-        (chain.get_or_insert_with(|| Chain::new(start, expected))).append_entry(&entry)?;
+/// The file must begin directly after `start`, because a chain without its first entries is a valid chain too.
+fn verify_file(
+    path: &Path,
+    start: AuditPosition,
+    expected: &[AuditPosition],
+) -> anyhow::Result<Chain> {
+    let mut chain = Chain::new(start, expected);
+    for (number, line) in (1..).zip(BufReader::new(File::open(path)?).lines()) {
+        let line = line?;
+        let entry: AuditEntry = serde_json::from_str(&line)
+            .with_context(|| format!("line {number} is not an audit entry"))?;
+        // The hash covers only what the parser has kept.
+        ensure!(
+            serde_json::from_str::<serde_json::Value>(&line)? == json!(entry),
+            "line {number} has a field or a spelling that `audit list --json` does not write"
+        );
+        ensure!(
+            number > 1 || start.sequence > 0 || entry.sequence <= 1,
+            "the file starts with entry {}; if an earlier archive has the others, pass its newest entry as --after",
+            entry.sequence
+        );
+        chain.append_entry(&entry)?;
     }
-    chain.context("the file has no entry")?.finish()
+    ensure!(chain.head != start, "the file has no entry");
+    chain.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    fn create_entry(previous: AuditPosition, fields: Value) -> AuditEntry {
+        let mut entry = json!({
+            "sequence": previous.sequence + 1, "node": 0, "caller": "feed", "action": "save",
+            "report_count": 1, "report_tags": "", "previous_hash": previous.hash, "hash": previous.hash,
+        });
+        (entry.as_object_mut().unwrap()).extend(fields.as_object().unwrap().clone());
+        let mut entry: AuditEntry = serde_json::from_value(entry).unwrap();
+        entry.hash = entry.compute_hash();
+        entry
+    }
+
+    #[test]
+    fn archive_without_its_first_entries_or_with_added_fields_fails() {
+        let origin = AuditPosition::default();
+        let first = create_entry(origin, json!({"time": "2027-01-05T09:31:02.250Z"}));
+        let second = create_entry(first.get_position(), json!({}));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let is_intact = |start, lines: &[Value]| {
+            let text = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
+            std::fs::write(&file, text).unwrap();
+            verify_file(file.path(), start, &[second.get_position()]).is_ok()
+        };
+        let lines = [json!(first), json!(second)];
+        assert!(is_intact(origin, &lines) && is_intact(first.get_position(), &lines[1..]));
+        assert!(!is_intact(origin, &lines[1..]));
+        assert!(!is_intact(second.get_position(), &[]));
+        for (field, value) in [("approver", json!("officer")), ("reason", Value::Null)] {
+            let mut lines = lines.clone();
+            lines[0][field] = value;
+            assert!(!is_intact(origin, &lines), "{field}");
+        }
+    }
+
+    #[test]
+    fn no_report_id_or_caller_imitates_other_fields() {
+        let format_fields = |fields| format_entry(&create_entry(AuditPosition::default(), fields));
+        for (real, forged) in [
+            (
+                json!({"detail": "a", "reason": "b"}),
+                json!({"detail": "a reason=\"b\""}),
+            ),
+            (json!({"report_count": 5}), json!({"detail": "reports=5"})),
+            (
+                json!({"detail": "a save b"}),
+                json!({"caller": "feed save a", "detail": "b"}),
+            ),
+        ] {
+            assert_ne!(format_fields(real), format_fields(forged));
+        }
+        assert!(format_fields(json!({"detail": "case-1"})).ends_with(" feed save case-1"));
+    }
 }
