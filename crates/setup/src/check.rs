@@ -1,6 +1,10 @@
 //! An offline check of everything that a node reads when it starts.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+};
 
 use nilhaven_config::{
     AggregatorConfig, CertificateValidity, ConfigError, ManifestDirectory, MemberConfig,
@@ -91,6 +95,15 @@ fn check_member(config: &MemberConfig) -> Result<CheckReport, SetupError> {
             path.display()
         ));
     }
+    if config.keys.command.is_none()
+        && is_on_same_volume(&config.keys.fingerprint_key, &config.data_dir)
+    {
+        report.warnings.push(format!(
+            "{} is on the same volume as data_dir, so a copy of that volume can be decrypted; \
+             move one of them, set keys.command, or encrypt the volume",
+            config.keys.fingerprint_key.display()
+        ));
+    }
     let node_count = config.store.peers.len();
     if node_count < MIN_DURABLE_NODE_COUNT {
         report.warnings.push(format!(
@@ -99,6 +112,18 @@ fn check_member(config: &MemberConfig) -> Result<CheckReport, SetupError> {
         ));
     }
     Ok(report)
+}
+
+/// A path that does not exist yet is on the volume of its nearest ancestor.
+fn is_on_same_volume(left: &Path, right: &Path) -> bool {
+    let [left, right] = [left, right].map(|path| {
+        let path = std::path::absolute(path).ok()?;
+        let metadata = path
+            .ancestors()
+            .find_map(|ancestor| ancestor.metadata().ok());
+        metadata.map(|metadata| metadata.dev())
+    });
+    left.is_some() && left == right
 }
 
 fn check_aggregator(config: &AggregatorConfig) -> Result<CheckReport, SetupError> {

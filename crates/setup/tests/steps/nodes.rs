@@ -39,6 +39,18 @@ fn generate_node(
         .map(|_| directory)
 }
 
+const VOLUME_WARNING: &str = "on the same volume as data_dir";
+
+#[test]
+fn keys_on_another_volume_than_the_data_get_no_warning() {
+    let (root, consortium) = create_consortium(3);
+    let directory = generate_node(root.path(), &consortium, "m00", 0).unwrap();
+    // The check only reads the device number, and `/dev` is a file system of its own.
+    std::os::unix::fs::symlink("/dev", directory.join("data")).unwrap();
+    let report = check_node(&directory.join("node.toml")).unwrap();
+    assert_eq!(report.warnings, [""; 0]);
+}
+
 #[test]
 fn a_generated_node_passes_the_check_and_holds_no_signing_key() {
     let (root, consortium) = create_consortium(3);
@@ -49,10 +61,13 @@ fn a_generated_node_passes_the_check_and_holds_no_signing_key() {
     ] {
         let directory = generate(name, number).unwrap();
         let report = check_node(&directory.join("node.toml")).unwrap();
-        assert_eq!(
-            (report.node.to_string().as_str(), report.warnings),
-            (expected, Vec::new())
-        );
+        assert_eq!(report.node.to_string(), expected);
+        let warnings = report
+            .warnings
+            .iter()
+            .map(|warning| warning.contains(VOLUME_WARNING));
+        let expected_warnings = Vec::from_iter(expected.starts_with("member").then_some(true));
+        assert_eq!(Vec::from_iter(warnings), expected_warnings, "{report:?}");
         let texts = list_files(&directory)
             .into_iter()
             .map(|path| fs::read_to_string(path).unwrap());
@@ -156,8 +171,14 @@ fn both_cas_are_trusted_during_a_rotation_and_only_the_new_one_afterwards() {
                 .unwrap();
         }
     };
-    let count_warnings =
-        |node: &Path| check_node(&node.join("node.toml")).map(|report| report.warnings.len());
+    let count_warnings = |node: &Path| {
+        let warnings = check_node(&node.join("node.toml"))?.warnings.into_iter();
+        Ok::<_, SetupError>(
+            warnings
+                .filter(|warning| !warning.contains(VOLUME_WARNING))
+                .count(),
+        )
+    };
 
     member.add_ca().unwrap();
     assert!(matches!(
