@@ -1,10 +1,13 @@
-# After a rebuild from a source file, a restore reports a false conflict
+# After a rebuild from a source file, a restore reports a conflict
 
 **Found** by the independent tester of restores, a model. `import --rebuild` saved a source file with revision 2's content. The restore of revision 3 exited with 1, and its new identifier stayed clear.
 
-**Cause.** The rebuilt row is revision 1 of history 0, so the store took it for the original, and its checksum differed from the backup's.
+**Cause.** A source file has no revisions. Its row is revision 1 of history 0, and its checksum differs from that of the backup's original.
 
-**Fix.** A first revision of history 0 yields to an amendment that has its category and confirmation time, and flags all its identifiers. Any other amendment is still a conflict, which keeps the row: it cannot be told from a reused ID.
-Marking every rebuilt row as of unknown origin was rejected: it costs a row for each report, and would let a lost report overwrite one that reused its ID.
+**A fix that was undone.** The row yielded to an amendment with its category and confirmation time and all its identifiers. The independent tester of histories, a model, then rebuilt from a file that was *newer* than the backup.
+The restore exited with 0, flagged a removed identifier again, and expired a renewed report.
 
-**Test.** `later_revision_replaces_a_row_that_a_rebuild_took_from_a_source_file`.
+**Why no fix exists.** Let the backup have revision 2 with the identifiers A and B, and the file a row with A. The row may be from before revision 2, which added B, or from revision 3, which removed it.
+The inputs are equal and the right results differ, so only the operator can decide. The restore keeps the row, names the report, and exits with 1. Restoring backups and exports first gives the conflict to the import instead.
+
+**Test.** `amendment_does_not_replace_a_row_with_other_content_from_a_source_file`. It replaces a test that demanded the guess.

@@ -18,6 +18,8 @@ a lost amendment overwrote one from after the loss, and a [rebuild gave a false 
 | any other revision of the report | replaces a lower one |
 | a purge | brings the report back, if the purge has not seen it: its history or its revision is higher, or its expiry differs |
 
+A change of the level after a loss also names [the write whose content it has kept](../bugs/level-change-hides-lost-amendment.md).
+
 A purge keeps its own history, and a restored one spares what it would yield to. The result therefore does not depend on the order of the restores, and the pass that searched the files for replaced purges is deleted.
 
 | option | finding |
@@ -38,7 +40,7 @@ An export of an amended report now has the checksum, like a plaintext backup.
 **Limits.**
 
 - Amendments and purges of 0.6.0 have neither fact in their backups. The earlier rules decide among such files.
-- Where the checksums cannot decide, a first revision yields only to an amendment that extends it: [after a rebuild](../bugs/rebuild-from-source-file-gives-false-conflict.md), and [for an amendment of 0.6.0](../bugs/amendment-without-provenance-overwrites-reused-id.md).
+- A row [from a source file](../bugs/rebuild-from-source-file-gives-false-conflict.md) with other content is a conflict. A first revision yields [to an amendment of 0.6.0](../bugs/amendment-without-provenance-overwrites-reused-id.md) only if that extends it.
 - A report that was restored from such a backup and amended again has the checksum of a later revision. The store marks that as assumed, and decides no conflict by it. Release 0.6.0 made no such mark,
   so its rows can give a false conflict, which keeps the member's report.
 - Two reports whose first revisions differ only in their levels count as one.

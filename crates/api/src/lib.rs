@@ -72,7 +72,7 @@ pub use jiff::civil::Date;
 pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
 pub use nilhaven_manifest::Verdict;
 pub use problem::{FieldError, Problem, ProblemCode};
-pub use provenance::{Origin, Provenance, RebuildDetails};
+pub use provenance::{ContentWrite, Origin, Provenance, RebuildDetails};
 pub use query::{
     IdentifierEntry, IdentifierError, IdentifierResult, Priority, QueryRequest, QueryResponse,
     RefusalCause, RefusalResponse, VerdictResponse,

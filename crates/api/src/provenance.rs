@@ -19,9 +19,36 @@ pub struct Provenance {
     /// The number of losses that the member had accepted when a client wrote the revision.
     /// It is 0 until the first loss after release 0.6.0.
     pub history: u32,
+    /// If the revision has changed only the level, and follows a loss: the write whose content it has kept.
+    #[serde(default)]
+    pub content_write: Option<ContentWrite>,
+}
+
+/// The save or amendment that gave a report its content.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentWrite {
+    /// Its [`Provenance::history`].
+    pub history: u32,
+    /// Its revision.
+    pub revision: u64,
 }
 
 impl Provenance {
+    /// Returns the write that gave its content to `revision`, which has this provenance.
+    pub fn get_content_write(self, revision: u64) -> ContentWrite {
+        let history = self.history;
+        (self.content_write).unwrap_or(ContentWrite { history, revision })
+    }
+
+    /// Returns whether this is a change of the level that has kept older content than that of `write`.
+    pub fn lacks_content_of(self, write: ContentWrite) -> bool {
+        self.content_write.is_some_and(|own| {
+            // A client may have saved the first revision again after the loss.
+            write.revision > own.revision
+                && (write.history >= own.history || own.revision == FIRST_REVISION)
+        })
+    }
+
     /// Splits an element of [`crate::ReportPage::token_proofs`] into the proofs and the provenance,
     /// which reveals no token and holds at any member. A malformed field has its default.
     pub fn split_token_proof(text: &str) -> (&str, Self) {
@@ -31,6 +58,15 @@ impl Provenance {
             original_checksum: (fields.next())
                 .and_then(|field| u32::from_str_radix(field, 16).ok()),
             history: (fields.next().and_then(|field| field.parse().ok())).unwrap_or(0),
+            content_write: fields
+                .next()
+                .zip(fields.next())
+                .and_then(|(history, revision)| {
+                    Some(ContentWrite {
+                        history: history.parse().ok()?,
+                        revision: revision.parse().ok()?,
+                    })
+                }),
         };
         (proofs, provenance)
     }
@@ -49,14 +85,20 @@ impl Provenance {
 
 impl fmt::Display for Provenance {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let has_history = self.history > 0 || self.content_write.is_some();
         match self.original_checksum {
             Some(checksum) => write!(formatter, "{SEPARATOR}{checksum:08x}")?,
-            None if self.history > 0 => write!(formatter, "{SEPARATOR}")?,
+            None if has_history => write!(formatter, "{SEPARATOR}")?,
             None => {}
         }
-        match self.history {
-            0 => Ok(()),
-            history => write!(formatter, "{SEPARATOR}{history}"),
+        if has_history {
+            write!(formatter, "{SEPARATOR}{}", self.history)?;
+        }
+        match self.content_write {
+            Some(ContentWrite { history, revision }) => {
+                write!(formatter, "{SEPARATOR}{history}{SEPARATOR}{revision}")
+            }
+            None => Ok(()),
         }
     }
 }
@@ -117,15 +159,22 @@ mod tests {
 
     #[test]
     fn provenance_follows_the_proofs() {
-        for (original_checksum, history, text) in [
-            (None, 0, "ab"),
-            (Some(26), 0, "ab.0000001a"),
-            (None, 12, "ab..12"),
-            (Some(26), 12, "ab.0000001a.12"),
+        let write = Some(ContentWrite {
+            history: 3,
+            revision: 7,
+        });
+        for (original_checksum, history, content_write, text) in [
+            (None, 0, None, "ab"),
+            (Some(26), 0, None, "ab.0000001a"),
+            (None, 12, None, "ab..12"),
+            (Some(26), 12, None, "ab.0000001a.12"),
+            (Some(26), 12, write, "ab.0000001a.12.3.7"),
+            (None, 0, write, "ab..0.3.7"),
         ] {
             let provenance = Provenance {
                 original_checksum,
                 history,
+                content_write,
             };
             assert_eq!(format!("ab{provenance}"), text);
             assert_eq!(Provenance::split_token_proof(text), ("ab", provenance));

@@ -29,8 +29,8 @@ struct ReportCursor {
     next: Option<(String, Option<ReportRequest>)>,
     /// What a purge has erased under that ID.
     purge: Option<PurgedRevision>,
-    /// The [`Provenance::history`] of that report.
-    history: u32,
+    /// That of the report.
+    provenance: Provenance,
 }
 
 impl ReportCursor {
@@ -40,7 +40,7 @@ impl ReportCursor {
             kind,
             next: None,
             purge: None,
-            history: 0,
+            provenance: Provenance::default(),
         };
         cursor.read_next_entry()?;
         Ok(cursor)
@@ -50,7 +50,7 @@ impl ReportCursor {
         self.purge = None;
         self.next = match self.reader.read_unverified_entry(self.kind)? {
             Some(Entry::Report(entry)) => {
-                self.history = entry.get_provenance().history;
+                self.provenance = entry.get_provenance();
                 Some((entry.report.report_id.clone(), Some(entry.report)))
             }
             Some(Entry::Retracted(report_id)) => Some((report_id, None)),
@@ -139,10 +139,7 @@ impl PreviousBackup {
     pub fn check_page(&mut self, page: &ReportPage) -> Result<(), ImportError> {
         let records = page.reports.iter().enumerate().map(|(index, record)| {
             let proof = page.token_proofs.get(index).map_or("", |proof| proof);
-            let report = (
-                &record.report,
-                Provenance::split_token_proof(proof).1.history,
-            );
+            let report = (&record.report, Provenance::split_token_proof(proof).1);
             let report = Some(report).filter(|_| record.state != ReportState::Retracted);
             (&record.report.report_id, report)
         });
@@ -159,7 +156,7 @@ impl PreviousBackup {
                     (Some(None), Some(saved))
                         if self.comparison == Comparison::Everything
                             && purges.get(&report_id).is_some_and(|purge| {
-                                is_purge_replaced(purge, (&saved, self.cursors[index].history))
+                                is_purge_replaced(purge, (&saved, self.cursors[index].provenance))
                             }) =>
                     {
                         let description = format!("the renewal of the purged report {report_id:?}");
@@ -170,8 +167,8 @@ impl PreviousBackup {
                     (Some(Some(present)), None)
                         if (self.cursors[index].purge.as_ref())
                             .is_some_and(|purge| is_purge_replaced(purge, *present)) => {}
-                    (Some(Some((present, _))), Some(saved)) => {
-                        self.check_revision(present, &saved)?
+                    (Some(Some(present)), Some(saved)) => {
+                        self.check_revision(*present, (&saved, self.cursors[index].provenance))?
                     }
                     _ => {
                         let path = self.file.path.clone();
@@ -184,15 +181,23 @@ impl PreviousBackup {
         Ok(())
     }
 
-    /// Within a history, only an upgrade changes the content of a revision.
+    /// Within a history, only an upgrade or the restore of a lost amendment changes the content of a revision.
     fn check_revision(
         &self,
-        present: &ReportRequest,
-        saved: &ReportRequest,
+        (present, provenance): (&ReportRequest, Provenance),
+        (saved, saved_provenance): (&ReportRequest, Provenance),
     ) -> Result<(), ImportError> {
+        let compute_checksum = |report: &ReportRequest| {
+            let report = report.validate_under(nilhaven_api::Rules::Stored).ok();
+            report.map(|report| report.compute_checksum(false))
+        };
         let is_missing = present.revision < saved.revision
+            || (provenance.lacks_content_of(saved_provenance.get_content_write(saved.revision))
+                && compute_checksum(present) != compute_checksum(saved))
             || (present.revision == saved.revision
                 && self.is_same_history == Some(false)
+                && !saved_provenance
+                    .lacks_content_of(provenance.get_content_write(present.revision))
                 && !has_same_content(present, saved));
         if is_missing && self.comparison == Comparison::Everything {
             let (revision, report_id) = (saved.revision, &saved.report_id);
@@ -272,9 +277,12 @@ impl PreviousBackup {
     }
 }
 
-fn is_purge_replaced(purge: &PurgedRevision, (report, history): (&ReportRequest, u32)) -> bool {
+fn is_purge_replaced(
+    purge: &PurgedRevision,
+    (report, provenance): (&ReportRequest, Provenance),
+) -> bool {
     let expires_at_ms = report.expires_at.map(|time| time.as_millisecond());
-    purge.is_replaced_by(report.revision, expires_at_ms, history)
+    purge.is_replaced_by(report.revision, expires_at_ms, provenance.history)
 }
 
 /// A restore gives each identifier its canonical form, so the spellings may differ.

@@ -2,11 +2,13 @@
 //!
 //! Revisions rise only within one history. After a loss, a later file can have a lower or equal one,
 //! which is either left from before the loss or a new write. A new write replaces the lost revisions.
-//! A line's [`Provenance`](nilhaven_api::Provenance) tells which it is. The files of release 0.6.0 have none:
+//! A line's [`Provenance`] tells which it is. The files of release 0.6.0 have none:
 //! if they cannot show that a line amends the same report, the replaced revision is a conflict.
 
 use foldhash::HashMap;
-use nilhaven_api::{FIRST_REVISION, Origin, OutcomeRecord, PurgedRevision, StatisticsRow};
+use nilhaven_api::{
+    FIRST_REVISION, Origin, OutcomeRecord, Provenance, PurgedRevision, StatisticsRow,
+};
 use serde::Serialize;
 
 use crate::{backup_file::Entry, backup_levels::BackupReport, restore_entries::validate_report};
@@ -42,6 +44,7 @@ struct Write {
     /// `None` in a file of release 0.6.0.
     history: Option<u32>,
     origin: Origin,
+    provenance: Provenance,
     /// Equal for lines that differ only in their revisions and levels. `None` for an outcome.
     content_checksum: Option<u32>,
     expires_at_ms: Option<i64>,
@@ -55,6 +58,7 @@ impl Write {
             version: Version::new(report.revision, report),
             history: has_history.then_some(provenance.history),
             origin: (valid.as_ref().map(|valid| provenance.get_origin(valid))).unwrap_or_default(),
+            provenance,
             content_checksum: valid.map(|valid| valid.compute_checksum(false)),
             expires_at_ms: report.expires_at.map(|time| time.as_millisecond()),
         }
@@ -65,6 +69,7 @@ impl Write {
             version: Version::new(record.revision, record),
             history: has_history.then_some(history),
             origin: Origin::default(),
+            provenance: Provenance::default(),
             content_checksum: None,
             expires_at_ms: None,
         }
@@ -153,6 +158,27 @@ impl Versions {
         });
     }
 
+    /// A change of the level does not replace an amendment that it has not seen because of a loss.
+    /// The member merges the two if their revisions are in order.
+    fn classify_replaced_report(&self, entry: &BackupReport) -> Selection {
+        let (revision, provenance) = (entry.report.revision, entry.get_provenance());
+        let content_write = provenance.get_content_write(revision);
+        let Some(selected) = (self.selected.as_ref())
+            .filter(|selected| selected.provenance.lacks_content_of(content_write))
+        else {
+            return Selection::Replaced;
+        };
+        let is_merged = revision == selected.version.revision
+            && provenance.history == selected.provenance.history;
+        if revision < selected.version.revision || is_merged {
+            Selection::Selected
+        } else if Write::from_report(entry, true).content_checksum == selected.content_checksum {
+            Selection::Replaced
+        } else {
+            Selection::Conflict
+        }
+    }
+
     fn classify_version(&self, version: Version) -> Selection {
         if (self.selected.as_ref()).is_some_and(|write| write.version == version) {
             Selection::Selected
@@ -213,13 +239,15 @@ impl RevisionSelection {
         });
     }
 
-    pub fn classify_report(&self, BackupReport { report, .. }: &BackupReport) -> Selection {
+    pub fn classify_report(&self, entry: &BackupReport) -> Selection {
         if self.is_empty() {
             return Selection::Selected;
         }
-        self.classify_line(compute_report_key(&report.report_id), || {
-            Version::new(report.revision, report)
-        })
+        let (report, key) = (&entry.report, compute_report_key(&entry.report.report_id));
+        match self.classify_line(key, || Version::new(report.revision, report)) {
+            Selection::Replaced => self.versions[&key].classify_replaced_report(entry),
+            selection => selection,
+        }
     }
 
     pub fn classify_row(&self, row: &StatisticsRow) -> Selection {
@@ -286,7 +314,8 @@ mod tests {
             serde_json::from_value::<BackupReport>(report).unwrap()
         };
         let mut entry = create_report(text[..1].parse::<u64>().unwrap(), &text[1..2]);
-        let provenance = nilhaven_api::Provenance {
+        let provenance = Provenance {
+            content_write: None,
             original_checksum: text.get(3..4).map(|letter| {
                 let original = validate_report(&create_report(1, letter).report);
                 original.unwrap().compute_checksum(true)

@@ -125,6 +125,7 @@ pub(super) fn build_schemas() -> Value {
     let provenance = json!({
         "original_checksum": {"type": ["integer", "null"], "description": "Identifies the first revision of an amended report."},
         "history": describe_type("integer", "The number of losses before the revision was written."),
+        "content_write": {"type": ["object", "null"], "description": "For a change of the level after a loss, the `history` and `revision` of the write whose content it has kept."},
     });
     let rebuild_details = json!({
         "report_id": reference_schema("ReportId"),

@@ -53,6 +53,10 @@ struct Member {
     forbids_reads: bool,
     is_behind: bool,
     is_restore_unfinished: bool,
+    /// Whether a restore of audit entries waits for `POST /v1/restore-completions`.
+    defers_audit_restore: bool,
+    /// The first identifier of each report of each batch.
+    sent_devices: Vec<String>,
     /// Each restore of disputes waits at it.
     dispute_barrier: Option<Arc<tokio::sync::Barrier>>,
     /// The bytes of the fingerprint key.
@@ -79,6 +83,11 @@ async fn save_batch(
     }
     let mut member = member.lock();
     member.is_restore_unfinished |= batch.partial.is_some();
+    let first_identifiers = batch
+        .reports
+        .iter()
+        .filter_map(|report| report.identifiers.first());
+    (member.sent_devices).extend(first_identifiers.map(|identifier| identifier.value.clone()));
     if batch
         .reports
         .iter()
@@ -236,7 +245,8 @@ async fn accept_loss(
 }
 
 async fn finish_restore(State(member): State<SharedMember>) -> Json<RestoreCompletionReceipt> {
-    member.lock().is_restore_unfinished = false;
+    let mut member = member.lock();
+    (member.is_restore_unfinished, member.defers_audit_restore) = (false, false);
     Json(RestoreCompletionReceipt {
         unfinished_count: 0,
     })

@@ -20,6 +20,7 @@ fn add_provenance(mut line: Value, original: &Value, history: u32) -> Value {
     let provenance = Provenance {
         original_checksum: Some(original.validate().unwrap().compute_checksum(true)),
         history,
+        content_write: None,
     };
     line["report"]["token_proof"] = provenance.to_string().into();
     line
@@ -111,6 +112,29 @@ async fn every_history_contributes_and_no_replaced_or_retracted_content_is_ever_
         ];
         assert!(member.contents.outcomes.values().eq(&expected));
         assert_eq!(member.token_restores[0].0, ["later", "earlier"]);
+    }
+}
+
+#[tokio::test]
+async fn amendment_that_a_later_level_change_has_not_seen_is_sent_or_named() {
+    let original = create_report_line("a", "first", 1);
+    // The lost amendment has revision 3.
+    for (level_revision, expected_devices) in [(4, &["first", "lost"][..]), (2, &["first"])] {
+        let amendment = add_provenance(create_report_line("a", "lost", 3), &original, 0);
+        let line = create_report_line("a", "first", level_revision);
+        let mut level_change = add_provenance(line, &original, 1);
+        let proof = &mut level_change["report"]["token_proof"];
+        *proof = format!("{}.0.1", proof.as_str().unwrap()).into();
+        let files = [
+            ("0", vec![original.clone()]),
+            ("0", vec![amendment]),
+            ("1", vec![level_change]),
+        ];
+        let (directory, (client, member)) = (write_directory(4, &files), start_member().await);
+        let summary = restore_backup(&client, directory.path(), None, 1, |_, _| {}).await;
+        // The mock merges nothing, so a line that is sent gets a conflict too.
+        assert_eq!(summary.unwrap().first_conflicts, ["a"]);
+        assert_eq!(member.lock().sent_devices, expected_devices);
     }
 }
 

@@ -142,6 +142,7 @@ mod tests {
         let provenance = Provenance {
             original_checksum: Some(7),
             history: 2,
+            content_write: None,
         };
         let token_texts = tokens.map(|token| hex::encode(token.0));
         let proofs = [format_proofs(

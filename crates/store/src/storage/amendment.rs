@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::io;
 
-use nilhaven_api::{FIRST_REVISION, LevelChange};
+use nilhaven_api::{ContentWrite, FIRST_REVISION, LevelChange};
 use nilhaven_crypto::Token;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,9 +25,21 @@ pub(super) struct ChecksumRow {
     /// changed only its level, but not if a backup of that release has restored it.
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
     pub is_assumed: bool,
+    /// See [`nilhaven_api::Provenance::content_write`].
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    pub content_write: Option<ContentWrite>,
 }
 
 impl ChecksumRow {
+    fn from_report(report: &StoredReport) -> Self {
+        let is_original = report.content.revision == FIRST_REVISION;
+        Self {
+            checksum: report.content.compute_checksum(is_original),
+            is_assumed: !is_original,
+            content_write: None,
+        }
+    }
+
     pub(super) fn get_certain_checksum(self) -> Option<u32> {
         (!self.is_assumed).then_some(self.checksum)
     }
@@ -98,6 +110,24 @@ impl Transaction<'_> {
         self.read_value(&create_checksum_key(report_id))
     }
 
+    pub(super) fn write_checksum(&mut self, report_id: &str, row: ChecksumRow) {
+        (self.pending_rows).insert(create_checksum_key(report_id), Some(encode(&row)));
+    }
+
+    /// Records that `report`, which is the saved revision, has the content of `write`.
+    pub(super) fn set_content_write(
+        &mut self,
+        report: &StoredReport,
+        write: ContentWrite,
+    ) -> io::Result<()> {
+        let report_id = &report.content.report_id;
+        let row = self.read_checksum(report_id)?;
+        let mut row = row.unwrap_or_else(|| ChecksumRow::from_report(report));
+        row.content_write = Some(write);
+        self.write_checksum(report_id, row);
+        Ok(())
+    }
+
     pub(super) fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         match self.pending_rows.get(key) {
             Some(value) => value.as_deref().map(decode).transpose(),
@@ -132,7 +162,13 @@ impl Transaction<'_> {
                 amended.content.revision = change.revision;
                 amended.content.level = change.level;
                 let history = record.history.max(self.progress.write_history);
+                let provenance = self.read_saved_provenance(saved, record.history)?;
                 self.replace_report((saved, record.state), &amended, history)?;
+                // The content may precede an amendment that a loss has undone.
+                if history > 0 {
+                    let content_write = provenance.get_content_write(saved.content.revision);
+                    self.set_content_write(&amended, content_write)?;
+                }
                 Ok(SaveOutcome::Amended)
             }
         }
@@ -157,14 +193,12 @@ impl Transaction<'_> {
             self.pending_rows
                 .insert(create_aged_levels_key(report_id), None);
         }
-        if (is_original || is_content_replaced) && self.read_checksum(report_id)?.is_none() {
-            self.pending_rows.insert(
-                create_checksum_key(report_id),
-                Some(encode(&ChecksumRow {
-                    checksum: saved.content.compute_checksum(is_original),
-                    is_assumed: !is_original,
-                })),
-            );
+        let checksum_row = match self.read_checksum(report_id)? {
+            Some(mut row) => row.content_write.take().map(|_| row),
+            None => (is_original || is_content_replaced).then(|| ChecksumRow::from_report(saved)),
+        };
+        if let Some(row) = checksum_row {
+            self.write_checksum(report_id, row);
         }
         self.delete_expiry_entry(&saved.content);
         let saved_keys = list_search_keys(&self.state.search_key, saved);

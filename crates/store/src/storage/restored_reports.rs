@@ -12,7 +12,6 @@ use super::schema::{Record, create_checksum_key};
 use super::state::State;
 use super::transaction::Transaction;
 use super::unfinished_restores::RestoreId;
-use crate::codec::encode;
 use crate::report::{SaveOutcome, StoredReport};
 
 /// A revision that a client has written earlier, perhaps in another history.
@@ -41,36 +40,107 @@ impl State {
             Some(report) => self.read_value(&create_checksum_key(&report.content.report_id))?,
             None => None,
         };
-        Ok(Provenance {
-            original_checksum: row.and_then(ChecksumRow::get_certain_checksum),
-            history: record.history,
-        })
+        Ok(create_provenance(row, record.history))
+    }
+}
+
+fn create_provenance(row: Option<ChecksumRow>, history: u32) -> Provenance {
+    Provenance {
+        original_checksum: row.and_then(ChecksumRow::get_certain_checksum),
+        history,
+        content_write: row.and_then(|row| row.content_write),
     }
 }
 
 impl Transaction<'_> {
+    pub(super) fn read_saved_provenance(
+        &self,
+        saved: &StoredReport,
+        history: u32,
+    ) -> io::Result<Provenance> {
+        Ok(create_provenance(
+            self.read_checksum(&saved.content.report_id)?,
+            history,
+        ))
+    }
+
     pub(super) fn restore_report(&mut self, restored: &RestoredReport) -> io::Result<SaveOutcome> {
         let RestoredReport { report, provenance } = restored;
         let report_id = &report.content.report_id;
         let outcome = self.save_report(report, Some(*provenance))?;
-        let Some(checksum) = provenance.original_checksum else {
+        let is_changed = matches!(outcome, SaveOutcome::Created | SaveOutcome::Amended);
+        if report.content.revision == FIRST_REVISION
+            || !(is_changed || outcome == SaveOutcome::Duplicate)
+        {
             return Ok(outcome);
-        };
-        let needs_checksum = match outcome {
-            SaveOutcome::Created | SaveOutcome::Amended => true,
-            SaveOutcome::Duplicate => {
-                (self.read_checksum(report_id)?).is_none_or(|row| row.is_assumed)
-            }
-            _ => false,
-        };
-        if needs_checksum && report.content.revision > FIRST_REVISION {
+        }
+        let row = self.read_checksum(report_id)?;
+        // In a changed report, only a merge has left one.
+        let content_write = row.and_then(|row| row.content_write);
+        if let Some(checksum) = provenance.original_checksum
+            && (is_changed || row.is_none_or(|row| row.is_assumed))
+        {
             let row = ChecksumRow {
                 checksum,
                 is_assumed: false,
+                content_write,
             };
-            (self.pending_rows).insert(create_checksum_key(report_id), Some(encode(&row)));
+            self.write_checksum(report_id, row);
+        }
+        if let Some(write) = provenance.content_write
+            && is_changed
+            && content_write.is_none()
+        {
+            self.set_content_write(report, write)?;
         }
         Ok(outcome)
+    }
+
+    /// If the later of `saved` and `restored` has changed only the level, and a loss has hidden the other's
+    /// content from it, gives the report that content and that level. Otherwise it returns `None`.
+    pub(super) fn merge_level_change(
+        &mut self,
+        (saved, record): (&StoredReport, &Record),
+        restored: (&StoredReport, Provenance),
+    ) -> io::Result<Option<SaveOutcome>> {
+        if [saved, restored.0]
+            .iter()
+            .any(|report| report.content.revision == FIRST_REVISION)
+        {
+            return Ok(None);
+        }
+        let present = (saved, self.read_saved_provenance(saved, record.history)?);
+        for ((later, later_provenance), (earlier, provenance)) in
+            [(present, restored), (restored, present)]
+        {
+            let (revision, history) = (later.content.revision, later_provenance.history);
+            let content_write = provenance.get_content_write(earlier.content.revision);
+            // An earlier merge has the revision and the history of its level change.
+            let is_ordered = earlier.content.revision < revision
+                || (earlier.content.revision, provenance.history) == (revision, history);
+            if !(is_ordered && later_provenance.lacks_content_of(content_write)) {
+                continue;
+            }
+            if !saved.has_same_content(restored.0) {
+                self.record_erasure();
+                let origin = provenance.get_origin(&earlier.content);
+                if origin.matches(&later_provenance.get_origin(&later.content)) != Some(true) {
+                    return Ok(Some(SaveOutcome::Conflict));
+                }
+            }
+            let mut merged = earlier.clone();
+            (merged.content.revision, merged.content.level) = (revision, later.content.level);
+            let is_changed = revision != saved.content.revision || !saved.has_same_content(&merged);
+            if is_changed {
+                self.replace_report((saved, record.state), &merged, history)?;
+            }
+            self.set_content_write(&merged, content_write)?;
+            return Ok(Some(match is_changed {
+                true => SaveOutcome::Amended,
+                false => SaveOutcome::Duplicate,
+            }));
+        }
+        Ok(None)
     }
 
     pub(super) fn restore_part(
@@ -109,19 +179,14 @@ impl Transaction<'_> {
             // That comparison ignores the levels of different revisions.
             return Ok(is_order_reversed && saved.content.level != restored.content.level);
         }
-        let saved_provenance = Provenance {
-            original_checksum: (self.read_checksum(&saved.content.report_id)?)
-                .and_then(ChecksumRow::get_certain_checksum),
-            history: saved_history,
-        };
+        let saved_provenance = self.read_saved_provenance(saved, saved_history)?;
         let saved_origin = saved_provenance.get_origin(&saved.content);
         let is_first = saved_revision == FIRST_REVISION;
         let is_extension = || extends_report(&restored.content, &saved.content);
         let is_other_report = match saved_origin.matches(&provenance.get_origin(&restored.content))
         {
-            Some(true) => false,
-            // A rebuild from a source file saves any revision's content as the first one of history 0.
-            Some(false) => !(is_first && saved_history == 0 && is_extension()),
+            // That includes a row that a rebuild took from a source file, which may be newer than the backup.
+            Some(is_same_report) => !is_same_report,
             // Release 0.6.0 has amended `restored`, and a client has saved the ID after a loss.
             None => is_first && saved_history > provenance.history && !is_extension(),
         };

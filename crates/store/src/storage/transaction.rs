@@ -386,10 +386,15 @@ impl<'a> Transaction<'a> {
         if let Some(existing) = &existing {
             if let Some(saved) = &existing.report {
                 self.reveal_report(saved)?;
-                if let Some(provenance) = provenance
-                    && self.has_diverged((saved, existing.history), (report, provenance))?
-                {
-                    return Ok(SaveOutcome::Conflict);
+                if let Some(provenance) = provenance {
+                    if self.has_diverged((saved, existing.history), (report, provenance))? {
+                        return Ok(SaveOutcome::Conflict);
+                    }
+                    if let Some(outcome) =
+                        self.merge_level_change((saved, existing), (report, provenance))?
+                    {
+                        return Ok(outcome);
+                    }
                 }
                 if saved.content.revision < content.revision
                     || self.take_migrated_revision(saved, report)?

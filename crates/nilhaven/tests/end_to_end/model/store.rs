@@ -13,6 +13,8 @@ use super::write::{Content, Decision, LevelChange, Outcome};
 pub struct Report {
     pub revision: u64,
     pub content: Content,
+    /// The revision of the last write that was not a change of the level.
+    pub content_revision: u64,
     /// The content of revision 1.
     pub original: Content,
     /// The [`Store::loss_count`] when a client wrote the revision, or when it was purged.
@@ -88,6 +90,7 @@ impl Store {
         let Some(report) = self.reports.get(report_id) else {
             let report = Report {
                 revision: 1,
+                content_revision: 1,
                 content: content.clone(),
                 original: content.clone(),
                 loss_count: self.loss_count,
@@ -108,7 +111,7 @@ impl Store {
             None => Receipt::NotFound,
             Some(report) if revision > report.revision => {
                 (report.revision, report.content) = (revision, content.clone());
-                report.loss_count = self.loss_count;
+                (report.content_revision, report.loss_count) = (revision, self.loss_count);
                 Receipt::Changed
             }
             Some(report) if revision == report.revision && report.content == *content => {
@@ -125,9 +128,11 @@ impl Store {
                 false => Receipt::NotFound,
             };
         };
-        let mut content = report.content.clone();
+        let (mut content, content_revision) = (report.content.clone(), report.content_revision);
         content.level = change.level;
-        self.amend_report(&change.report_id, change.revision, &content)
+        let receipt = self.amend_report(&change.report_id, change.revision, &content);
+        (self.reports.get_mut(&change.report_id).unwrap()).content_revision = content_revision;
+        receipt
     }
 
     pub fn retract_report(&mut self, report_id: &str) -> Receipt {
@@ -271,8 +276,15 @@ impl Store {
                 self.retracted_ids.remove(report_id);
             }
             let report = (self.reports.entry(report_id.clone())).or_insert(backed_up.clone());
-            if backed_up.revision > report.revision {
-                *report = backed_up.clone();
+            let mut earlier = backed_up.clone();
+            if earlier.revision > report.revision {
+                std::mem::swap(report, &mut earlier);
+            }
+            // A change of the level does not undo an amendment that a loss has hidden from it.
+            if earlier.content_revision > report.content_revision {
+                earlier.content.level = report.content.level;
+                (report.content, report.content_revision) =
+                    (earlier.content, earlier.content_revision);
             }
         }
         (self.reports).retain(|report_id, _| !self.retracted_ids.contains(report_id));
@@ -297,6 +309,12 @@ impl Store {
     pub fn lacks_reports_of(&self, backup: &Self) -> bool {
         let mut merged = self.clone();
         merged.merge_backup(backup);
+        for (report_id, report) in &mut merged.reports {
+            // The same content from another write is no loss.
+            if let Some(own) = self.reports.get(report_id) {
+                report.content_revision = own.content_revision;
+            }
+        }
         (&merged.reports, &merged.retracted_ids) != (&self.reports, &self.retracted_ids)
     }
 }

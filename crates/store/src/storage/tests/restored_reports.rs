@@ -1,6 +1,6 @@
 //! A restore merges the reports of several histories.
 
-use nilhaven_api::PurgedRevision;
+use nilhaven_api::{LevelChange, PurgedRevision};
 
 use super::disputes::{Machine, NOW_MS};
 use crate::raft_types::{Operation, Outcome};
@@ -225,13 +225,15 @@ async fn amendment_without_provenance_does_not_replace_a_report_that_reused_its_
     }
 }
 
+/// Revision 2 may precede or follow the source file, which the store cannot tell.
 #[tokio::test]
-async fn later_revision_replaces_a_row_that_a_rebuild_took_from_a_source_file() {
+async fn amendment_does_not_replace_a_row_with_other_content_from_a_source_file() {
     let mut source = create_member(0, &[]).await;
     source.apply_operation(Operation::Save(create_flagging_revision(1, &[1])));
-    source.apply_operation(Operation::Amend(create_flagging_revision(3, &[1, 2, 3])));
+    source.apply_operation(Operation::Amend(create_flagging_revision(2, &[1, 2, 3])));
     for (identifiers, expected) in [
-        (&[1, 2], SaveOutcome::Amended),
+        (&[1, 2, 3][..], SaveOutcome::Amended),
+        (&[1, 2], SaveOutcome::Conflict),
         (&[1, 4], SaveOutcome::Conflict),
     ] {
         let mut member = create_member(1, &[]).await;
@@ -240,4 +242,85 @@ async fn later_revision_replaces_a_row_that_a_rebuild_took_from_a_source_file() 
         let outcome = member.apply_operation(back_up(&source));
         assert_eq!(outcome, Outcome::Save(expected));
     }
+}
+
+fn change_level(machine: &mut Machine, revision: u64, level: u8) {
+    let outcome = machine.apply_operation(Operation::ChangeLevel(LevelChange {
+        report_id: "a".to_owned(),
+        revision,
+        level: Some(level),
+    }));
+    assert_eq!(outcome, Outcome::Save(SaveOutcome::Amended));
+}
+
+/// Returns the revision, the amount and the level of the only report.
+fn summarize_report(machine: &Machine) -> (u64, Option<u64>, Option<u8>) {
+    let content = machine.list_records().remove(0).report.unwrap().content;
+    (content.revision, content.amount_minor, content.level)
+}
+
+#[tokio::test]
+async fn level_change_after_a_loss_is_merged_with_the_lost_amendments_in_any_order() {
+    let mut member = create_member(0, &[(1, 10)]).await;
+    start_history(&mut member, 1);
+    change_level(&mut member, 7, 2);
+    change_level(&mut member, 8, 4);
+    let lines = [
+        back_up(&create_member(0, &[(1, 10), (3, 11)]).await),
+        back_up(&create_member(0, &[(1, 10), (5, 12)]).await),
+        back_up(&member),
+    ];
+    member.apply_operations(lines.to_vec());
+    assert_eq!(summarize_report(&member), (8, Some(12), Some(4)));
+    let merged = back_up(&member);
+    let mut lossless = create_member(0, &[(1, 10), (5, 12)]).await;
+    change_level(&mut lossless, 8, 4);
+    let read_entry = |machine: &Machine| {
+        machine
+            .get_state()
+            .index
+            .get(&nilhaven_crypto::Token([1; 16]))
+    };
+    let expected_entry = Some(read_entry(&lossless).unwrap());
+    for order in itertools::Itertools::permutations(lines.iter().chain([&merged]), 3) {
+        let mut other = create_member(2, &[]).await;
+        for line in order {
+            let outcome = other.apply_operation(line.clone());
+            assert_ne!(outcome, Outcome::Save(SaveOutcome::Conflict));
+        }
+        other.apply_operations(lines.to_vec());
+        assert_eq!(other.list_records(), member.list_records());
+        assert_eq!(read_entry(&other), expected_entry);
+    }
+}
+
+#[tokio::test]
+async fn lost_amendment_does_not_replace_content_from_after_the_loss() {
+    let lost = back_up(&create_member(0, &[(1, 10), (5, 12)]).await);
+    for (amended_revision, is_level_first) in [(2, false), (6, false), (9, true)] {
+        let mut member = create_member(1, &[(1, 10)]).await;
+        if is_level_first {
+            change_level(&mut member, 8, 4);
+        }
+        member.apply_operation(Operation::Amend(create_revision(amended_revision, 13)));
+        change_level(&mut member, 10, 4);
+        member.apply_operation(lost.clone());
+        assert_eq!(summarize_report(&member), (10, Some(13), Some(4)));
+    }
+}
+
+/// See journal/bugs/checksum-of-erased-identifier.md.
+#[tokio::test]
+#[should_panic(expected = "a save tells the erased identifier from another")]
+async fn known_issue_save_confirms_a_guess_of_an_identifier_that_an_amendment_erased() {
+    let mut member = create_member(0, &[]).await;
+    member.apply_operation(Operation::Save(create_flagging_revision(1, &[1, 2])));
+    member.apply_operation(Operation::Amend(create_flagging_revision(2, &[1])));
+    let [erased, other] = [2, 3].map(|guess| {
+        member.apply_operation(Operation::Save(create_flagging_revision(1, &[1, guess])))
+    });
+    assert_eq!(
+        erased, other,
+        "a save tells the erased identifier from another"
+    );
 }
