@@ -1,6 +1,6 @@
 //! Restores the files of a backup (journal/design/merging-backups.md).
 //!
-//! A store that is current counts each write until a report changes, and then nothing until the restore ends.
+//! A store that is current counts each write until a report changes, and then nothing until it has all reports and disputes.
 //! The order of the writes ensures that no identifier is ever flagged that the complete restore leaves
 //! unflagged, even if the operator abandons it.
 
@@ -33,6 +33,7 @@ use crate::{
     restore_entries::{Entries, parse_entries},
     restore_plan::RestorePlan,
     restore_revisions::{RevisionSelection, Selection},
+    store_identity::StoreIdentity,
     upload::{Uploader, stream_batches},
 };
 
@@ -142,6 +143,7 @@ pub async fn restore_backup(
     let attempt = RestoreAttempt {
         uploader: &uploader,
         plan: &plan,
+        completion: &completion,
         concurrency: concurrency.max(1),
         omits_disputes: source.omits_disputes,
     };
@@ -151,7 +153,7 @@ pub async fn restore_backup(
             completed_count += count;
             on_progress(completed_count, plan.entry_count);
         };
-        let mut summary = attempt.write_contents(on_entries).await?;
+        let mut summary = attempt.write_contents(&store, on_entries).await?;
         let mut later = uploader.identify_store().await?;
         if later.is_behind && !store.is_behind {
             break;
@@ -241,6 +243,7 @@ pub(crate) fn stream_lines(
 struct RestoreAttempt<'a> {
     uploader: &'a Uploader,
     plan: &'a RestorePlan,
+    completion: &'a RestoreCompletion,
     concurrency: usize,
     omits_disputes: bool,
 }
@@ -249,6 +252,7 @@ impl RestoreAttempt<'_> {
     /// `on_progress` gets the size of each completed batch of reports and retractions.
     async fn write_contents(
         &self,
+        store: &StoreIdentity,
         on_progress: impl FnMut(u64),
     ) -> Result<RestoreSummary, ImportError> {
         let client = &self.uploader.client;
@@ -258,12 +262,18 @@ impl RestoreAttempt<'_> {
         // A suspension must precede its report.
         self.restore_disputes().await?;
         let audit_files = self.plan.list_files_with(LineKind::Audit);
-        let (mut summary, is_own_audit_log) = futures::try_join!(
-            self.restore_reports(on_progress),
-            restore_audit_entries(client, audit_files)
-        )?;
-        // Release 0.6.0 wrote a suspension into its report, which the dispute now corrects.
-        self.restore_disputes().await?;
+        let restore_levels = async {
+            let summary = self.restore_reports(on_progress).await?;
+            // Release 0.6.0 wrote a suspension into its report, which the dispute now corrects.
+            self.restore_disputes().await?;
+            // The audit log and the statistics change no level, and can take much longer.
+            if !store.is_behind && !store.is_replaced_by(&self.uploader.identify_store().await?) {
+                client.finish_restore(self.completion).await?;
+            }
+            Ok(summary)
+        };
+        let (mut summary, is_own_audit_log) =
+            futures::try_join!(restore_levels, restore_audit_entries(client, audit_files))?;
         summary.outcome_conflicts = self.restore_statistics().await?;
         summary.audit_log_skipped = !is_own_audit_log;
         summary.disputes_skipped =

@@ -31,9 +31,9 @@ pub enum StoreError {
         "the remaining reports have expired only by wall clocks, in a period that none of the member's nodes has observed, or `expired_before` is in the future and nobody has confirmed the time yet; if the clocks are right, run `nilhaven confirm-time` and purge again"
     )]
     UnprovenExpiry,
-    /// The rest of the restore may renew an expired report.
+    /// The rest of the restore may renew an expired report, and no staged report can be published meanwhile.
     #[error(
-        "reports cannot be purged until the restore has finished; if it has failed, repeat it or run `nilhaven accept-loss`"
+        "no purge or import can complete until the restore has finished; if it has failed, repeat it or run `nilhaven accept-loss`"
     )]
     UnfinishedRestore,
     /// A rescoring was requested from a node whose scoring service is not the member's scorer.

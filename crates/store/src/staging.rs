@@ -158,6 +158,9 @@ impl Store {
             ))
         };
         match self.read_records(check_history).await? {
+            (true, true) if !is_committed && self.is_restore_unfinished() => {
+                Err(StoreError::UnfinishedRestore)
+            }
             (true, true) => Ok(is_committed),
             (true, false) => Err(StoreError::StagedBatchesLost),
             (false, _) => Err(Unavailability::Unpublished.into()),

@@ -97,6 +97,9 @@ async fn restore_audit_entries(
     State(member): State<SharedMember>,
     Json(mut restore): Json<AuditRestore>,
 ) -> Json<AuditRestoreReceipt> {
+    while member.lock().defers_audit_restore {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
     let log = &mut member.lock().contents.audit_log;
     restore.entries.retain(|entry| !log.contains(entry));
     log.extend(restore.entries);
@@ -223,6 +226,18 @@ async fn the_version_4_backup_restores_everything_and_disputes_first() {
             assert_eq!(actual.lock().contents, expected.lock().contents);
         }
     }
+}
+
+#[tokio::test]
+async fn a_current_member_counts_again_before_its_audit_log_is_restored() {
+    let (directory, (source, expected)) = (TempDir::new().unwrap(), start_filled_member().await);
+    let path = write_file(&source, &directory, BackupEncryption::Plaintext).await;
+    let (client, member) = start_member().await;
+    member.lock().defers_audit_restore = true;
+    let restore = restore_backup(&client, &path, None, 2, |_, _| {});
+    let result = tokio::time::timeout(std::time::Duration::from_secs(60), restore).await;
+    (result.expect("the completion waits for the audit log")).unwrap();
+    assert_eq!(member.lock().contents, expected.lock().contents);
 }
 
 #[tokio::test]

@@ -92,6 +92,11 @@ pub fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         "verdicts are lost or weakened: {}",
         Vec::from_iter(causes).join(", ")
     );
+    let awaits_restore = |report: &NodeReport| matches!(&report.result, NodeResult::Reached { status, .. } if status.node.store.iter().any(|store| store.restore_unfinished));
+    ensure!(
+        !reports.iter().any(awaits_restore),
+        "verdicts omit the member, because a restore has not finished"
+    );
     Ok(())
 }
 

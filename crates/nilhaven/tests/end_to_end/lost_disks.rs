@@ -683,6 +683,25 @@ fn restore_does_not_end_the_omission_of_an_interrupted_restore() {
         assert!(!output.contains("counts again"), "{output}");
         let metrics = cluster.send(NODES[0], "GET", "/metrics", "").text;
         assert!(metrics.contains("nilhaven_replica_restore_unfinished 1"));
+        cluster.wait_for_nodes(&NODES[..1]);
+        let output = run_command(&cluster, &["status"]).unwrap_err();
+        assert!(
+            output.contains("because a restore has not finished"),
+            "{output}"
+        );
+        let staged =
+            serde_json::json!({"reports": [build_report("case-2", &["staged-mule"])]}).to_string();
+        let positions = cluster
+            .send_until_available(NODES[0], "POST", "/v1/staged-batches", &staged)
+            .json["positions"]
+            .take();
+        let commit = serde_json::json!({"positions": positions}).to_string();
+        wait_until("a commit that ends or names the restore", || {
+            let response = cluster.send(NODES[0], "POST", "/v1/staged-batches/commit", &commit);
+            let has_ended = response.json["committed"] == true
+                || response.text.contains("until the restore has finished");
+            has_ended.then_some(()).ok_or(response)
+        });
         run_command(&cluster, &["restore", &interrupted]).unwrap();
         assert!(!is_unfinished());
     }
@@ -701,4 +720,31 @@ fn interrupted_restore_warns_of_the_omission() {
     );
     let output = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
     assert!(output.contains("verdicts omit this member"), "{output}");
+}
+
+/// See journal/bugs/restore-loses-order-of-saves.md.
+#[test]
+#[should_panic(expected = "the restore has changed the newest report")]
+fn known_issue_restore_loses_the_order_of_the_saves() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let directory = TestDirectory::create();
+    let backup = directory.join("backup").display().to_string();
+    for report_id in ["case-2", "case-1"] {
+        cluster.save_report(NODES[0], report_id, &["mule"]);
+    }
+    let get_newest_id = || {
+        let mut page =
+            cluster.send_until_available(NODES[0], "GET", "/v1/reports?order=newest", "");
+        page.json["reports"][0]["report_id"].take()
+    };
+    assert_eq!(get_newest_id(), "case-1");
+    run_command(&cluster, &["backup", &backup]).unwrap();
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+    run_command(&cluster, &["restore", &backup]).unwrap();
+    assert_eq!(
+        get_newest_id(),
+        "case-1",
+        "the restore has changed the newest report"
+    );
 }
