@@ -88,6 +88,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps receiving a missing or wrong token"
 
+      - alert: NilhavenClientCertificatesRejected
+        expr: increase(nilhaven_http_client_certificates_rejected_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps rejecting the certificate of an HTTP client"
+
+      - alert: NilhavenTlsReloadFailed
+        expr: nilhaven_http_tls_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still uses its previous HTTP certificate or revocation lists"
+
       - alert: NilhavenPeersRejected
         expr: increase(nilhaven_transport_rejected_connections_total[2m]) > 0
         for: 10m

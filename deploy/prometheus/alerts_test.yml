@@ -205,3 +205,17 @@ tests:
           - {labels: '{alertname="NilhavenMemberMissing", member="m03"}', value: 1}
           - {labels: '{alertname="NilhavenMemberLinksSlow", member="m03"}', value: 1}
           - {labels: '{alertname="NilhavenMemberLate", member="m03"}', value: 1}
+
+  - name: rejected client certificates and TLS files
+    interval: 1m
+    input_series:
+      - {series: 'nilhaven_http_client_certificates_rejected_total{instance="often"}', values: 0+1x20}
+      - {series: 'nilhaven_http_client_certificates_rejected_total{instance="once"}', values: 0x10 1x9}
+      - {series: 'nilhaven_http_tls_reload_failed{instance="invalid"}', values: 1x20}
+      - {series: 'nilhaven_http_tls_reload_failed{instance="corrected"}', values: 1x10 0x9}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", instance!=""})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="NilhavenClientCertificatesRejected", instance="often"}', value: 1}
+          - {labels: '{alertname="NilhavenTlsReloadFailed", instance="invalid"}', value: 1}

@@ -12,6 +12,9 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: /etc/prometheus/nilhaven-ca.pem
+      # A node with http.tls.client_ca accepts the token below only with a client certificate.
+      # cert_file: /etc/prometheus/nilhaven-client.pem
+      # key_file: /etc/prometheus/nilhaven-client.key
     # Needed on an aggregator, for the series with a `member` label. Leave it out for member
     # nodes, where the token also authorizes queries and reports.
     authorization:

@@ -33,4 +33,4 @@ No test covers the limit of an hour on the age of the keys, or a provider behind
 
 ## Limits
 
-A token with a wrong signature costs its verification each time, on a query thread, as a TLS handshake does.
+A token with a wrong signature costs its verification each time, though [mostly off the query threads](../bugs/unauthenticated-clients-delay-nodes.md).

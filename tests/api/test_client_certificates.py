@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import ssl
 import subprocess
 
 import pytest
@@ -97,6 +98,27 @@ def test_request_needs_both_a_certificate_and_a_token(node, directory):
             [*command, f"--key-file={key_name}.key"], cwd=directory, capture_output=True, text=True
         )
         assert expected in result.stdout + result.stderr
+
+
+def test_rejected_certificate_is_counted(node, directory):
+    def get_rejection_count():
+        text = requests.get(f"{node.url}/metrics", verify=directory / "ca.pem", timeout=30).text
+        return int(text.split("\nnilhaven_http_client_certificates_rejected_total ")[1].split()[0])
+
+    initial_count = get_rejection_count()
+    assert not is_accepted(connect(node, directory, "self-signed"))
+    wait_until(lambda: get_rejection_count() > initial_count)
+
+
+def test_certificate_of_version_1_is_named(directory):
+    certificate = ssl.PEM_cert_to_DER_cert((directory / "client.pem").read_text())
+    version_3, version_1 = bytes.fromhex("a003020102"), bytes.fromhex("a003020100")
+    certificate = certificate.replace(version_3, version_1, 1)
+    (directory / "version-1.pem").write_text(ssl.DER_cert_to_PEM_cert(certificate))
+    command = [os.environ["NILHAVEN_BINARY"], "status", "--url=https://127.0.0.1:1", "--token=a"]
+    command += ["--ca-file=ca.pem", "--cert-file=version-1.pem", "--key-file=client.key"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    assert "X.509 version 3" in result.stderr
 
 
 def test_revocation_applies_to_an_open_connection_after_sighup(node, directory):

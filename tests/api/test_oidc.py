@@ -23,6 +23,7 @@ console_parameters = {{ resource = "{audience}" }}
 roles = {{ fraud-analysts = ["query", "report"], payment-systems = ["query"] }}
 """
 READ_TOKEN_SCRIPT = "sessionStorage.getItem('nilhaven.token')"
+READ_RENEWAL_SCRIPT = "sessionStorage.getItem('nilhaven.oidc.renewal')"
 
 expect.set_options(timeout=30_000)
 
@@ -103,6 +104,23 @@ def test_console_user_signs_in_stays_signed_in_and_is_in_the_audit_log(cluster, 
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("API token")).to_be_visible()
     assert page.evaluate("sessionStorage.length") == 0
+
+
+def test_console_outlasts_a_rate_limit_and_a_duplicate_of_its_tab(cluster, provider, page):
+    node = cluster.members[0][0]
+    log_in(page, node, "analyst")
+    expect(page.locator("#node-name")).to_have_text(node.name)
+    rate_limit = {"status": 429, "json": {}, "headers": {"Access-Control-Allow-Origin": "*"}}
+    with page.expect_response(lambda response: response.status == 429):
+        page.route("**/token", lambda route: route.fulfill(**rate_limit), times=1)
+    token = page.evaluate(READ_TOKEN_SCRIPT)
+    wait_until(lambda: page.evaluate(READ_TOKEN_SCRIPT) not in (token, None))
+
+    # A window that a page opens gets a copy of its sessionStorage, as a duplicate does.
+    with page.expect_popup() as popup:
+        page.evaluate("void open(location.href)")
+    wait_until(lambda: popup.value.evaluate(READ_RENEWAL_SCRIPT) is None)
+    assert page.evaluate(READ_RENEWAL_SCRIPT) is not None
 
 
 @pytest.mark.parametrize(

@@ -122,9 +122,12 @@ impl ClientConfig {
             return Ok(builder.with_no_client_auth());
         };
         let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>();
-        (chain.ok().zip(PrivateKeyDer::from_pem_slice(pem).ok()))
-            .and_then(|(chain, key)| builder.with_client_auth_cert(chain, key).ok())
-            .ok_or(ConfigError::InvalidClientIdentity)
+        let (chain, key) = (chain.ok().zip(PrivateKeyDer::from_pem_slice(pem).ok()))
+            .ok_or(ConfigError::InvalidClientIdentity)?;
+        (builder.with_client_auth_cert(chain, key)).map_err(|error| match error {
+            rustls::Error::InvalidCertificate(_) => ConfigError::InvalidClientCertificate(error),
+            _ => ConfigError::InvalidClientIdentity,
+        })
     }
 }
 
@@ -182,6 +185,10 @@ pub enum ConfigError {
         "the client certificate needs a PEM chain, leaf first, and the unencrypted PEM private key of that leaf"
     )]
     InvalidClientIdentity,
+    #[error(
+        "the client certificate is not a valid one of X.509 version 3, which `openssl x509 -req` issues if it is given an extension"
+    )]
+    InvalidClientCertificate(#[source] rustls::Error),
     #[error("cannot configure TLS")]
     Tls(#[from] rustls::Error),
     #[error("cannot create the HTTP client")]

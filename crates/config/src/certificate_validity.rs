@@ -45,6 +45,25 @@ impl CertificateValidity {
         }
     }
 
+    /// Returns the validity of a server's leaf, and of the certificate of its issuer that expires last.
+    /// A client may trust that issuer's own issuer, so the rest of `chain` can be unused (RFC 8446, section 4.4.2).
+    pub fn from_server_chain(chain: &[CertificateDer]) -> Self {
+        let Some((leaf, others)) = chain.split_first() else {
+            return Self::from_chain(chain);
+        };
+        let parse_names = |der: &CertificateDer| {
+            let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+            Some([certificate.subject(), certificate.issuer()].map(|name| name.as_raw().to_vec()))
+        };
+        let issuer_name = parse_names(leaf).map(|[_, issuer]| issuer);
+        let issuers = others
+            .iter()
+            .filter(|der| parse_names(der).map(|[subject, _]| subject) == issuer_name);
+        (issuers.map(|issuer| Self::from_chain(&[leaf.clone(), issuer.clone()])))
+            .max_by_key(|validity| (validity.not_after, std::cmp::Reverse(validity.not_before)))
+            .unwrap_or_else(|| Self::from_chain(std::slice::from_ref(leaf)))
+    }
+
     /// Returns whether clients accept the chain at `now`.
     pub fn contains(self, now: Timestamp) -> bool {
         (self.not_before..=self.not_after).contains(&now)
@@ -66,7 +85,7 @@ impl CertificateValidity {
             return None;
         };
         Some(format!(
-            "a certificate in http.tls.certificate {condition}; replace the file, and send the node SIGHUP"
+            "a certificate in http.tls.certificate {condition}; replace the file"
         ))
     }
 }

@@ -4,8 +4,12 @@ import { callApi, setToken } from "./api.js";
 
 const REQUEST_KEY = "nilhaven.oidc.request";
 const RENEWAL_KEY = "nilhaven.oidc.renewal";
+const LOCK_NAME_KEY = "nilhaven.oidc.lock";
 const REQUEST_TIMEOUT_MS = 15000;
 const RETRY_INTERVAL_MS = 5000;
+const TRANSIENT_STATUSES = [408, 429];
+/** How long the previous page of a reloaded tab may still hold its lock. */
+const LOCK_TIMEOUT_MS = 5000;
 /** The part of an access token's lifetime after which it is renewed. */
 const RENEWAL_FRACTION = 0.5;
 /** A longer delay overflows `setTimeout`. */
@@ -52,7 +56,7 @@ async function requestToken(client, grant) {
     body: new URLSearchParams({ client_id: client.client_id, ...(resource && { resource }), ...grant }),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(() => undefined);
-  if (!response || response.status >= 500) {
+  if (!response || response.status >= 500 || TRANSIENT_STATUSES.includes(response.status)) {
     throw new Error(`The identity provider is unreachable, or does not allow the origin ${location.origin}.`);
   }
   const result = await response.json();
@@ -83,7 +87,18 @@ async function scheduleRenewal() {
   setTimeout(scheduleRenewal, Math.min(delayMs, MAX_DELAY_MS));
 }
 
-export const endRenewals = () => sessionStorage.removeItem(RENEWAL_KEY);
+/**
+ * Returns whether this page is the only one with its refresh token, and keeps it so until it closes.
+ * A duplicated tab copies `sessionStorage`, and a provider may end a session whose token is used twice.
+ */
+const acquireRenewalLock = () =>
+  new Promise((resolve) => {
+    const holdLock = () => new Promise(() => resolve(true));
+    const options = { signal: AbortSignal.timeout(LOCK_TIMEOUT_MS) };
+    navigator.locks.request(`${LOCK_NAME_KEY}.${readItem(LOCK_NAME_KEY)}`, options, holdLock).catch(() => resolve(false));
+  });
+
+export const endRenewals = () => [RENEWAL_KEY, LOCK_NAME_KEY].forEach((key) => sessionStorage.removeItem(key));
 
 /** Gets the access token if the provider has just redirected to this page, and keeps it valid. */
 export async function resumeSignIn() {
@@ -95,6 +110,7 @@ export async function resumeSignIn() {
     if (response.has("error")) {
       throw new Error(`The identity provider refused the sign-in: ${response.get("error_description") ?? response.get("error")}`);
     }
+    sessionStorage.setItem(LOCK_NAME_KEY, JSON.stringify(generateSecret()));
     await requestToken(request.client, {
       grant_type: "authorization_code",
       code: response.get("code"),
@@ -102,5 +118,6 @@ export async function resumeSignIn() {
       code_verifier: request.verifier,
     });
   }
+  if (readItem(RENEWAL_KEY) && !(await acquireRenewalLock())) endRenewals();
   await scheduleRenewal();
 }

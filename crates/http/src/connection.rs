@@ -20,6 +20,7 @@ use crate::ServerOptions;
 use crate::body::{RequestBody, is_compression};
 use crate::client_certificates::ClientCertificate;
 use crate::connection_table::ConnectionState;
+use crate::handshake::accept_tls;
 use crate::query_threads::MovableStream;
 use crate::routes::{Router, answer_request};
 use crate::short_reads::ShortReads;
@@ -94,7 +95,7 @@ impl<R: Router> ConnectionServer<R> {
                         connection.mark_buffering();
                     }
                 });
-                let stream = timeout_at(header_deadline, acceptor.accept(stream)).await??;
+                let stream = timeout_at(header_deadline, accept_tls(acceptor, stream)).await??;
                 if let Some(certificate) =
                     (stream.get_ref().1.peer_certificates()).and_then(ClientCertificate::from_chain)
                 {

@@ -15,6 +15,7 @@ mod connection_table;
 mod dispute_backend;
 mod exposition;
 mod flagged_log;
+mod handshake;
 mod json;
 mod oidc;
 mod openapi;

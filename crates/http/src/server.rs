@@ -166,6 +166,7 @@ fn start_server(
     let local_address = listener.local_addr()?;
     check_tls_requirement(local_address, tls.is_some())?;
     metrics::gauge!(crate::oidc::PROVIDER_DOWN_METRIC).increment(0);
+    metrics::counter!(crate::handshake::REJECTIONS_METRIC).increment(0);
     let token = &options.api_token;
     if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
         return Err(ServeError::InvalidToken);

@@ -42,7 +42,7 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
     // This is no error: a node that clients cannot reach must still start, for its siblings and its peers.
     let mut validity_warning = None;
     if let (Some(files), Some(identity)) = (&http.tls, http.load_tls()?) {
-        validity_warning = CertificateValidity::from_chain(&identity.certificate_chain)
+        validity_warning = CertificateValidity::from_server_chain(&identity.certificate_chain)
             .find_warning(jiff::Timestamp::now());
         check_key_pair(&files.private_key, identity)?;
     }

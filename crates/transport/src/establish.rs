@@ -13,7 +13,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{Accepted, Acceptor};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
@@ -24,6 +24,7 @@ use crate::endpoint::Shared;
 use crate::error::{ConnectionError, TrustError};
 use crate::framing::{FRAMING_VERSION, ReturnedCookies};
 use crate::link::Link;
+use crate::pending_handshakes::PendingHandshakes;
 use crate::socket::create_socket;
 use crate::trust::read_node_id;
 
@@ -76,12 +77,12 @@ impl LogLimiter {
 pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
     // Alerts on a rate need the series to exist before its first increment.
     metrics::counter!(REJECTIONS_METRIC).increment(0);
-    let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+    let handshakes = PendingHandshakes::new(MAX_CONCURRENT_HANDSHAKES);
     let log_limiter = Arc::new(Mutex::new(LogLimiter {
         window_start: Instant::now(),
         line_count: 0,
     }));
-    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+    loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -91,15 +92,15 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
             }
         };
         let sequence = NEXT_SEQUENCE.fetch_add(1, Relaxed);
+        let mut slot = handshakes.insert_connection(address.ip(), sequence);
         let (shared, log_limiter) = (shared.clone(), log_limiter.clone());
         tokio::spawn(async move {
             let routing = async {
-                let hello = read_client_hello(&shared, socket).await?;
+                let mut hello = read_client_hello(&shared, socket).await?;
                 let mut endpoint = &shared;
                 while !offers_protocol(endpoint, &hello.accepted) {
                     if offers_protocol_family(endpoint, &hello.accepted) {
-                        let peer = format!("a node at {}", address.ip());
-                        (shared.link_faults.lock()).record_wrong_protocol(peer, endpoint.protocol);
+                        hello.has_other_version = true;
                         break;
                     }
                     if endpoint.secondary_protocol.is_none() {
@@ -109,17 +110,20 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
                 }
                 Ok((endpoint.clone(), hello))
             };
-            let (shared, hello) = match complete_handshake(&shared, routing).await {
-                Ok(routed) => routed,
-                Err(error) => return log_accept_error(&log_limiter, address, &error),
+            let (shared, hello) = match slot.run_step(complete_handshake(&shared, routing)).await {
+                Some(Ok(routed)) => routed,
+                Some(Err(error)) => return log_accept_error(&log_limiter, address, &error),
+                None => return,
             };
             shared.runtime.clone().spawn(async move {
-                let result =
-                    complete_handshake(&shared, accept_session(&shared, hello, sequence)).await;
-                drop(permit);
+                let handshake =
+                    complete_handshake(&shared, accept_session(&shared, hello, sequence));
+                let result = slot.run_step(handshake).await;
+                drop(slot);
                 match result {
-                    Ok(session) => run_session(&shared, session).await,
-                    Err(error) => log_accept_error(&log_limiter, address, &error),
+                    Some(Ok(session)) => run_session(&shared, session).await,
+                    Some(Err(error)) => log_accept_error(&log_limiter, address, &error),
+                    None => {}
                 }
             });
         });
@@ -140,6 +144,8 @@ fn log_accept_error(log_limiter: &Mutex<LogLimiter>, address: SocketAddr, error:
 struct ReceivedHello {
     accepted: Accepted,
     socket: std::net::TcpStream,
+    /// Whether it offers only other versions of the endpoint's protocol.
+    has_other_version: bool,
 }
 
 async fn read_client_hello(
@@ -152,6 +158,7 @@ async fn read_client_hello(
     Ok(ReceivedHello {
         accepted: handshake.accepted,
         socket: handshake.io.into_std()?,
+        has_other_version: false,
     })
 }
 
@@ -176,11 +183,19 @@ async fn accept_session(
     hello: ReceivedHello,
     sequence: u64,
 ) -> Result<Session, ConnectionError> {
+    let mut config = shared.server_config.clone();
+    if hello.has_other_version {
+        // Anybody can offer a version. Without ALPN, the handshake shows who does, and both sides then reject it.
+        Arc::make_mut(&mut config).alpn_protocols.clear();
+    }
     let mut stream = StartHandshake::from_parts(hello.accepted, TcpStream::from_std(hello.socket)?)
-        .into_stream(shared.server_config.clone())
+        .into_stream(config)
         .await?;
     let peer = read_node_id(get_peer_certificate(stream.get_ref().1)?)?;
     shared.wait_until_healed(Some(peer)).await;
+    if hello.has_other_version {
+        (shared.link_faults.lock()).record_wrong_protocol(peer, shared.protocol);
+    }
     check_protocol(shared, stream.get_ref().1)?;
     let preamble = [
         &[FRAMING_VERSION][..],

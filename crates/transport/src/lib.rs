@@ -20,6 +20,7 @@ mod link;
 mod link_faults;
 mod link_threads;
 mod node_key;
+mod pending_handshakes;
 mod poller;
 pub mod signatures;
 mod socket;

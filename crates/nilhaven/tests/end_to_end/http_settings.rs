@@ -57,6 +57,60 @@ fn fetch_metrics(cluster: &TestCluster, name: &str, certificate: &str) -> Result
         .map_err(|error| format!("{error:?}"))
 }
 
+/// Returns a chain whose last certificate has expired and is not needed, its private key, and the root.
+fn generate_cross_signed_chain() -> (String, String, String) {
+    let create_ca = |name: &str| {
+        let mut parameters = rcgen::CertificateParams::default();
+        parameters
+            .distinguished_name
+            .push(rcgen::DnType::CommonName, name);
+        parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        (parameters, rcgen::KeyPair::generate().unwrap())
+    };
+    let [mut root, former_root, issuer] = ["root", "former root", "issuer"].map(create_ca);
+    let sign = |subject: &(rcgen::CertificateParams, rcgen::KeyPair), ca: &(_, rcgen::KeyPair)| {
+        let ca = rcgen::Issuer::from_params(&ca.0, &ca.1);
+        subject.0.signed_by(&subject.1, &ca).unwrap().pem()
+    };
+    let root_pem = root.0.self_signed(&root.1).unwrap().pem();
+    root.0.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let leaf = (parameters, rcgen::KeyPair::generate().unwrap());
+    let chain = [
+        sign(&leaf, &issuer),
+        sign(&issuer, &root),
+        sign(&root, &former_root),
+    ];
+    (chain.concat(), leaf.1.serialize_pem(), root_pem)
+}
+
+#[test]
+fn changed_files_are_loaded_without_a_signal_and_a_failure_has_a_metric() {
+    let (cluster, name) = (start_cluster(), "m00-0");
+    let setting = r#"tls = { certificate = "http.pem", private_key = "http.pem" }"#;
+    let path = add_http_setting(&cluster, name, setting).with_file_name("http.pem");
+    let write_file = |text: String| replace_file(&path, text.as_bytes(), Access::Private).unwrap();
+    let wait_for_metric = |certificate: &str, value: u8| {
+        wait_until("the result of the reload", || {
+            let text = fetch_metrics(&cluster, name, certificate)?;
+            let line = format!("\nnilhaven_http_tls_reload_failed {value}\n");
+            text.contains(&line)
+                .then_some(())
+                .ok_or(format!("no {line}"))
+        })
+    };
+    let (first, first_key) = generate_certificate(2100);
+    write_file(first.clone() + &first_key);
+    cluster.processes.kill_node(name).unwrap();
+    cluster.processes.start_node(name).unwrap();
+    wait_for_metric(&first, 0);
+    write_file("truncated".to_owned());
+    wait_for_metric(&first, 1);
+    let (chain, key, root) = generate_cross_signed_chain();
+    write_file(chain + &key);
+    wait_for_metric(&root, 0);
+}
+
 #[test]
 fn an_expired_certificate_is_reported_and_sighup_loads_its_renewal() {
     const EXPIRY: &str = "expired at 2020-01-01T00:00:00Z";

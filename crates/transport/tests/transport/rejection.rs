@@ -157,6 +157,35 @@ async fn wrong_protocol_version() {
 }
 
 #[tokio::test]
+async fn only_an_authenticated_peer_raises_the_fault_of_a_wrong_version() {
+    let fixture = Fixture::start();
+    let mut config = fixture
+        .authorities
+        .build_config_issued_by(MEMBER, OTHER_MEMBER.into());
+    config.protocol = "test/2";
+    let stranger = TestNode::start(config);
+    stranger.dial(&fixture.server);
+    fixture.logs.wait_for_text("rejected a connection").await;
+    assert_eq!(
+        fixture.server.endpoint.take_link_faults().wrong_protocol,
+        None
+    );
+
+    let mut config = fixture.authorities.build_config(MEMBER);
+    config.protocol = "test/2";
+    let peer = TestNode::start(config);
+    peer.dial(&fixture.server);
+    for protocol in ["test/1", "test/2"] {
+        fixture
+            .logs
+            .wait_for_text(&format!("does not support {protocol}"))
+            .await;
+    }
+    let detail = fixture.server.endpoint.take_link_faults().wrong_protocol;
+    assert!(detail.unwrap().contains(&MEMBER.to_string()));
+}
+
+#[tokio::test]
 async fn missing_protocol_version() {
     let fixture = Fixture::start();
     let _stream = fixture.connect_stock_client(Vec::new()).await;
