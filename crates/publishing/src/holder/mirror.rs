@@ -32,19 +32,8 @@ pub struct PayloadFile {
 pub struct DiskBatch {
     /// The files to delete, which may not exist.
     pub removals: Vec<PayloadFile>,
-    /// The files to create or overwrite. No write needs to be atomic.
+    /// The files to create or overwrite, and to sync. No write needs to be atomic.
     pub writes: Vec<(PayloadFile, Bytes)>,
-}
-
-impl DiskBatch {
-    /// Returns whether the driver must sync `writes`.
-    ///
-    /// A version is replaced within seconds while its owner runs, so the kernel's writeback suffices for the last one
-    /// (`journal/measurements/member-scale.md`). A change of the holder's kind removes or writes a
-    /// shard, and so is synced.
-    pub fn needs_sync(&self) -> bool {
-        !self.removals.is_empty() || self.writes.iter().any(|(file, _)| file.is_shard)
-    }
 }
 
 /// The payloads of this protocol are a subset of the current one's.
@@ -230,26 +219,5 @@ impl DiskMirror {
             (self.unusable_files).extend(batch.writes.into_iter().map(|(_, file)| file));
         }
         self.is_comparison_due = is_durable;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_batch_with_a_shard_or_a_removal_needs_a_sync() {
-        let [version, shard] = [false, true].map(|is_shard| PayloadFile {
-            is_shard,
-            number: 0,
-        });
-        for (removals, files, expected) in [
-            (vec![], vec![version], false),
-            (vec![], vec![version, shard], true),
-            (vec![shard], vec![version], true),
-        ] {
-            let writes = files.into_iter().map(|file| (file, Bytes::new())).collect();
-            assert_eq!(DiskBatch { removals, writes }.needs_sync(), expected);
-        }
     }
 }

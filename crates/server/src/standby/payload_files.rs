@@ -68,12 +68,7 @@ fn check_free_space(directory: &Path, required_bytes: u64) -> io::Result<()> {
 }
 
 /// Returns whether the file is new.
-fn write_file(
-    directory: &Path,
-    file: PayloadFile,
-    contents: &[u8],
-    needs_sync: bool,
-) -> io::Result<bool> {
+fn write_file(directory: &Path, file: PayloadFile, contents: &[u8]) -> io::Result<bool> {
     let mut options = OpenOptions::new();
     // Truncation would free the blocks, and make each sync write the file system's journal.
     options.write(true).create(true).truncate(false).mode(0o600);
@@ -86,10 +81,8 @@ fn write_file(
     if length < previous_length {
         file.set_len(length)?;
     }
-    if needs_sync {
-        file.sync_data()?;
-        metrics::counter!("nilhaven_standby_syncs_total").increment(1);
-    }
+    file.sync_data()?;
+    metrics::counter!("nilhaven_standby_syncs_total").increment(1);
     metrics::counter!("nilhaven_standby_written_bytes_total").increment(length);
     Ok(previous_length == 0)
 }
@@ -109,11 +102,11 @@ fn apply_batch(directory: &Path, batch: &DiskBatch) -> io::Result<()> {
     if let Some(result) = removals.reduce(Result::and) {
         sync_directory(directory).and(result)?;
     }
-    let (needs_sync, mut has_new_file) = (batch.needs_sync(), false);
+    let mut has_new_file = false;
     for (file, contents) in &batch.writes {
-        has_new_file |= write_file(directory, *file, contents, needs_sync)?;
+        has_new_file |= write_file(directory, *file, contents)?;
     }
-    if has_new_file && needs_sync {
+    if has_new_file {
         sync_directory(directory)?;
     }
     Ok(())
@@ -228,6 +221,26 @@ mod tests {
         apply_batch(&directory, &second).unwrap();
         assert_eq!(list_files(&directory).unwrap(), [version]);
         assert_eq!(read_file(&directory.join("version-1")).unwrap(), b"ab");
+    }
+
+    #[test]
+    fn batch_with_only_a_version_is_synced() {
+        let parent = tempfile::tempdir().unwrap();
+        let version = PayloadFile {
+            is_shard: false,
+            number: 0,
+        };
+        let batch = DiskBatch {
+            removals: Vec::new(),
+            writes: vec![(version, "version".into())],
+        };
+        let recorder = metrics_exporter_prometheus::PrometheusBuilder::new().build_recorder();
+        metrics::with_local_recorder(&recorder, || apply_batch(parent.path(), &batch)).unwrap();
+        let metrics = recorder.handle().render();
+        assert!(
+            metrics.contains("nilhaven_standby_syncs_total 1\n"),
+            "{metrics}"
+        );
     }
 
     #[test]
