@@ -155,6 +155,7 @@ fn standby_frames_match_the_version_5_fixture() {
             signed: signed.clone(),
         },
         MemberMessage::CheckSession(STAMP.session),
+        MemberMessage::CheckPlan,
     ];
     let announcement = EpochAnnouncement {
         own_epoch: 7,
@@ -191,6 +192,7 @@ fn standby_frames_match_the_version_5_fixture() {
         }),
         RelayMessage::Epochs(announcement.clone()),
         RelayMessage::OutdatedVersions([(holder, id)].into()),
+        RelayMessage::Planned(true),
     ];
     let peer_messages = [
         PeerMessage::Read {

@@ -85,6 +85,10 @@ impl InventorySender {
         self.0.remove(&aggregator);
     }
 
+    pub fn list_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.0.keys().copied()
+    }
+
     /// Sends `inventory` to `destination`, or with `None` to every aggregator node.
     pub fn send_inventory(
         &mut self,

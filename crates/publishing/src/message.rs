@@ -96,6 +96,8 @@ pub(crate) enum MemberMessage {
     },
     /// Asks for [`RelayMessage::Superseded`], if it applies.
     CheckSession(Session),
+    /// Asks for [`RelayMessage::Planned`].
+    CheckPlan,
 }
 
 /// Versions, each with its owner.
@@ -141,6 +143,8 @@ pub(crate) enum RelayMessage {
     Epochs(EpochAnnouncement),
     /// The receiver's versions that their owners' minimums do not allow. It replaces the previous list.
     OutdatedVersions(VersionSet),
+    /// Whether the sender's cover plan has the receiver as a holder of every owner that it can hold.
+    Planned(bool),
 }
 
 /// Between the nodes of one member.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::assessment::{Assessment, Maintenance};
+use crate::assessment::Assessment;
 use crate::coverage::{Coverage, HolderCounts, Uncovered};
 use crate::message::{Status, VersionSet};
 use crate::timing::{Micros, STATUS_TIMEOUT};
@@ -79,15 +79,6 @@ impl Relays {
             .copied()
             .filter(has_majority)
             .collect()
-    }
-
-    /// Returns the best effect of a stop that `majority` relays predict, if as many predict any.
-    pub fn get_maintenance(&self, majority: u32, now: Micros) -> Option<Maintenance> {
-        let assessments =
-            (self.list_current(now)).filter_map(|(relay, _)| self.assessments.get(&relay));
-        let mut effects = Vec::from_iter(assessments.filter_map(|latest| latest.maintenance));
-        effects.sort();
-        effects.get(majority as usize - 1).copied()
     }
 
     pub fn handle_disconnect(&mut self, relay: u8) {

@@ -24,6 +24,10 @@ pub(crate) const IMPORT_IDLE_TIMEOUT: Micros = 2 * SECOND;
 pub(crate) const INVENTORY_INTERVAL: Micros = SECOND;
 /// The delay of the inventory that lists a session's first version.
 pub(crate) const URGENT_INVENTORY_DELAY: Micros = 50 * MILLISECOND;
+/// How often a starting node sends its inventory while a cover plan lacks it.
+pub(crate) const PLAN_CHECK_INTERVAL: Micros = 100 * MILLISECOND;
+/// The longest that this delays its readiness. Fetching the large tables of running owners can take minutes.
+pub(crate) const PLAN_CHECK_TIMEOUT: Micros = 3 * SECOND;
 /// An inventory or an offer is disregarded after this long.
 pub(crate) const INVENTORY_TIMEOUT: Micros = 2_500 * MILLISECOND;
 /// How often a relay repeats a status that has not changed.

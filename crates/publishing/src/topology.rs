@@ -45,6 +45,8 @@ pub struct Topology {
     pub(crate) manifest_version: u32,
     pub(crate) aggregator_count: u8,
     pub(crate) majority: u32,
+    /// The committees that get queries, now or from a later time.
+    pub(crate) committee_count: u8,
     pub(crate) min_responders: u16,
     pub(crate) cohort_size: u16,
     /// See [`Manifest::get_required_report_age`].
@@ -84,6 +86,7 @@ impl Topology {
             manifest_version: manifest.version,
             aggregator_count: manifest.aggregator_count(),
             majority: manifest.threshold().into(),
+            committee_count: manifest.count_routed_committees(),
             min_responders: manifest.min_responders,
             cohort_size: manifest.cohort_size,
             required_report_age: manifest.get_required_report_age(),

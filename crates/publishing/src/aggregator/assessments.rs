@@ -39,9 +39,6 @@ impl StandbyAggregator {
 
     /// Precedes `status`, so that the receiver never has one without the other.
     pub(super) fn send_assessment(&mut self, receiver: MemberNodeId, status: &Status, now: Micros) {
-        if !self.is_relay() {
-            return;
-        }
         let is_on_sibling = |owner| {
             let holders = self.choices.get(&owner).map(|choice| &choice.cover);
             holders.is_some_and(|cover| cover.get_kind(receiver.member).is_some())

@@ -79,6 +79,10 @@ impl Inventories {
         self.0.insert(node, listing);
     }
 
+    pub fn get_inventory(&self, node: MemberNodeId) -> Option<&Inventory> {
+        Some(&self.0.get(&node)?.inventory)
+    }
+
     pub fn has_member(&self, member: MemberId) -> bool {
         self.0
             .range(MemberNodeId::list_all(member))

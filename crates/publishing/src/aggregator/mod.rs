@@ -8,6 +8,7 @@ mod inventories;
 mod minimum_format;
 mod minimums;
 mod outdated_versions;
+mod plan_checks;
 mod reads;
 mod recovery;
 mod relay;
@@ -216,6 +217,7 @@ impl StandbyAggregator {
                         .push_message(sender, &RelayMessage::RequestInventory),
                 }
             }
+            MemberMessage::CheckPlan => self.check_plan(sender, now),
             _ if !self.is_relay() => return Err(FrameError::Invalid("receiver is not a relay")),
             MemberMessage::Publish(payload) if payload.header.owner == sender.member => {
                 self.forward_payload(sender, payload, lane, now);
@@ -279,7 +281,10 @@ impl StandbyAggregator {
         let status = Status {
             reachable,
             coverage: self.get_coverage(sender.member, reachable),
-            offers: self.list_offers(inventory),
+            offers: match self.is_relay() {
+                true => self.list_offers(inventory),
+                false => Vec::new(),
+            },
         };
         let is_known = (self.sent_statuses.get(&sender))
             .is_some_and(|(sent, sent_at)| *sent == status && now < sent_at + STATUS_INTERVAL);
@@ -378,21 +383,19 @@ impl StandbyAggregator {
         }
     }
 
+    fn choose_owner_version(&self, owner: MemberId, now: Micros) -> Option<Choice> {
+        let mut nodes = self.inventories.list_holder_nodes(owner, &self.topology);
+        for node in &mut nodes {
+            node.kind = node.held_kind;
+        }
+        let minimum = (self.minimums.get_minimum(owner)).map(|signed| &signed.minimum);
+        choose_version(owner, minimum, &nodes, &self.reads, now)
+    }
+
     fn choose_versions(&mut self, now: Micros) {
-        let choices = self.topology.owners.keys().filter_map(|&owner| {
-            let mut nodes = self.inventories.list_holder_nodes(owner, &self.topology);
-            for node in &mut nodes {
-                node.kind = node.held_kind;
-            }
-            let minimum = self
-                .minimums
-                .get_minimum(owner)
-                .map(|signed| &signed.minimum);
-            Some((
-                owner,
-                choose_version(owner, minimum, &nodes, &self.reads, now)?,
-            ))
-        });
+        let owners = self.topology.owners.keys();
+        let choices =
+            owners.filter_map(|&owner| Some((owner, self.choose_owner_version(owner, now)?)));
         self.choices = choices.collect();
         self.has_new_choices = true;
     }

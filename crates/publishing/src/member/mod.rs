@@ -2,6 +2,7 @@
 
 mod holding;
 mod persistence;
+mod plan_check;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use nilhaven_standby::Holdings;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::assessment::Maintenance;
+use crate::assessment::{Maintenance, Predictions};
 use crate::coverage::{Coverage, Uncovered};
 use crate::holder::Holder;
 use crate::holder::mirror::DiskMirror;
@@ -32,6 +33,7 @@ use crate::timing::{HELD_VERSION_COUNT, INVENTORY_INTERVAL, Micros, compute_repe
 use crate::topology::{Assignment, Topology, get_relay_id, get_relay_index};
 use crate::witness::{Witness, WitnessKey};
 use crate::witness_reader::WitnessReader;
+use plan_check::PlanCheck;
 
 /// What the holder and the publisher share.
 pub(crate) struct Context {
@@ -89,6 +91,8 @@ pub struct StandbyMember {
     witness: Witness,
     witness_reader: WitnessReader,
     inventories: InventorySender,
+    predictions: Predictions,
+    plan_check: PlanCheck,
     /// See [`Self::take_holdings_due`].
     are_holdings_due: bool,
     /// Whether a sibling has sent a payload since the end of its last batch.
@@ -130,6 +134,8 @@ impl StandbyMember {
             mirror: None,
             publisher: None,
             inventories: InventorySender::default(),
+            predictions: Predictions::default(),
+            plan_check: PlanCheck::Pending,
             are_holdings_due: false,
             has_sibling_payload: false,
             next_inventory_at: 0,
@@ -225,6 +231,8 @@ impl StandbyMember {
     pub fn handle_disconnect(&mut self, peer: NodeId) {
         self.context.outbox.handle_disconnect(peer);
         self.inventories.remove_peer(peer);
+        self.predictions.handle_disconnect(peer);
+        self.plan_check.set_result(peer, true);
         if let Some(node) = self.find_sibling(peer) {
             self.context.siblings.handle_disconnect(node);
         }
@@ -250,11 +258,16 @@ impl StandbyMember {
             return Ok(());
         }
         let message = decode_value(&received.frame)?;
+        match message {
+            RelayMessage::RequestInventory => self.send_whole_inventory(sender),
+            RelayMessage::Assessment(assessment) => {
+                self.predictions.handle_assessment(sender, assessment, now);
+            }
+            RelayMessage::Planned(is_planned) => self.plan_check.set_result(sender, is_planned),
+            _ => {}
+        }
         let Some(relay) = get_relay_index(sender) else {
             // The statuses of other committees only keep their connections alive.
-            if message == RelayMessage::RequestInventory {
-                self.send_whole_inventory(sender);
-            }
             return Ok(());
         };
         match message {
@@ -268,6 +281,7 @@ impl StandbyMember {
                 for offer in status.offers.into_iter().filter(|_| !is_loading) {
                     (self.holder).handle_offer(relay, offer, &mut self.context, now);
                 }
+                self.advance_plan_check(now);
                 self.update_publisher(now, |_, _| {});
             }
             RelayMessage::Assessment(assessment) => {
@@ -310,7 +324,7 @@ impl StandbyMember {
                 payload,
                 now,
             ),
-            RelayMessage::RequestInventory => self.send_whole_inventory(sender),
+            RelayMessage::RequestInventory | RelayMessage::Planned(_) => {}
             RelayMessage::Queued(ids) => {
                 ids.iter()
                     .for_each(|&id| self.holder.handle_queued(id, now));
@@ -400,6 +414,7 @@ impl StandbyMember {
                 compute_repeat_time(self.context.member, INVENTORY_INTERVAL, now);
             self.run_periodic_work(now);
         }
+        self.advance_plan_check(now);
         self.update_publisher(now, |_, _| {});
     }
 
@@ -417,6 +432,7 @@ impl StandbyMember {
         let timeouts = [
             self.publisher.as_ref().map(Publisher::get_next_timeout),
             self.mirror.as_ref().and_then(DiskMirror::get_next_timeout),
+            self.plan_check.get_next_timeout(),
         ];
         (timeouts.into_iter().flatten()).fold(self.next_inventory_at, Ord::min)
     }
@@ -453,9 +469,11 @@ impl StandbyMember {
         self.context.relays.count_current(now) >= self.context.topology.majority as usize
     }
 
-    /// Returns what would happen if this node's member stopped, if a majority of relays says so.
+    /// Returns what would happen if this node's member stopped, if a majority of every committee says so.
     pub fn get_maintenance(&self, now: Micros) -> Option<Maintenance> {
-        let predicted = (self.context.relays).get_maintenance(self.context.topology.majority, now);
+        let predicted = self
+            .predictions
+            .get_maintenance(&self.context.topology, now);
         predicted.max(
             self.get_coverage(now)
                 .err()
@@ -464,9 +482,10 @@ impl StandbyMember {
     }
 
     /// Returns whether this node has loaded its files, and has fetched what its siblings hold of absent
-    /// owners. Until then, restarting them would lose data that no owner can send again.
+    /// owners. Until then, restarting them would lose data that no owner can send again. It also waits until
+    /// coordinators ask it as a holder, so that another member can stop.
     pub fn has_caught_up(&self) -> bool {
-        self.context.relays.has_caught_up && !self.is_loading()
+        self.plan_check.is_finished()
     }
 
     /// Returns the number of owners of which this node has a complete version, and has no newer one to fetch.

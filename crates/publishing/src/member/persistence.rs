@@ -30,6 +30,7 @@ impl StandbyMember {
         }
         self.are_holdings_due = true;
         self.next_inventory_at = self.next_inventory_at.min(now + URGENT_INVENTORY_DELAY);
+        self.advance_plan_check(now);
     }
 
     pub(super) fn is_loading(&self) -> bool {

@@ -231,21 +231,33 @@ fn restart_key_holder_until_ready(cluster: &mut Cluster) -> impl Fn(&Cluster) ->
 }
 
 #[test]
-fn restarted_holder_is_in_every_plan_within_two_seconds_of_being_ready() {
-    for seed in 0..8 {
+fn restarted_holder_is_in_every_plan_from_its_readiness_on() {
+    for seed in 0..16 {
         let mut cluster = Cluster::start(seed);
+        cluster.run_for(seed * 60 * MILLISECOND);
         let is_planned = restart_key_holder_until_ready(&mut cluster);
-        cluster.run_until(2 * SECOND, is_planned);
+        for elapsed_ms in 0..4_000 {
+            assert!(
+                is_planned(&cluster),
+                "seed {seed}: a holder is missing from a plan {elapsed_ms} ms after its readiness"
+            );
+            cluster.run_for(MILLISECOND);
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "a ready holder is missing from a plan")]
-fn known_issue_restarted_holder_is_ready_before_coordinators_ask_it() {
+fn holder_that_cannot_fetch_the_table_of_a_running_owner_still_gets_ready() {
     let mut cluster = Cluster::start(0);
-    let is_planned = restart_key_holder_until_ready(&mut cluster);
-    assert!(
-        is_planned(&cluster),
-        "a ready holder is missing from a plan"
+    let nodes = &cluster.list_holder_nodes(HolderKind::Table)[..NODE_COUNT.into()];
+    // A relay then forwards 200 bytes a second, and a shard has 1,500.
+    cluster.set_bandwidth(500, 10_000);
+    cluster.restart_nodes(nodes);
+    cluster.run_until(4 * SECOND, |cluster| {
+        (nodes.iter()).all(|&node| cluster.get_member(node).has_caught_up())
+    });
+    assert_eq!(
+        cluster.get_member(nodes[0]).count_held_owners(cluster.now),
+        0
     );
 }

@@ -48,7 +48,7 @@ impl Node {
         }
     }
 
-    /// Keeps the relay's assessments current.
+    /// Keeps this node's assessments current.
     pub async fn assess_maintenance_repeatedly(self: Arc<Self>) {
         let mut assessed = None;
         loop {

@@ -180,9 +180,7 @@ impl Node {
         tokio::spawn(Arc::clone(&node).detect_faults());
         let waiter = Arc::clone(&node);
         tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
-        if config.committee == nilhaven_publishing::RELAY_COMMITTEE {
-            tokio::spawn(Arc::clone(&node).assess_maintenance_repeatedly());
-        }
+        tokio::spawn(Arc::clone(&node).assess_maintenance_repeatedly());
         let mut cover_plan = node.standby.cover_plan.clone();
         cover_plan.mark_changed();
         let host = AggregatorHost {
