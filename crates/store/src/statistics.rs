@@ -94,14 +94,39 @@ impl Store {
         &self,
         identifiers: Vec<NormalizedIdentifier>,
     ) -> Result<Vec<NormalizedIdentifier>, StoreError> {
-        self.read_records(move |state| {
-            let results = identifiers
-                .into_iter()
-                .map(|identifier| Ok(is_flagged(state, &identifier)?.then_some(identifier)));
-            results.filter_map(Result::transpose).collect()
-        })
-        .await
+        self.read_records(move |state| select_flagged(state, identifiers))
+            .await
     }
+
+    /// Like [`Self::select_flagged_identifiers`], but needs no majority, and so may miss the latest writes.
+    pub async fn select_locally_flagged_identifiers(
+        &self,
+        identifiers: Vec<NormalizedIdentifier>,
+    ) -> Result<Vec<NormalizedIdentifier>, StoreError> {
+        let state = self
+            .inner
+            .node
+            .get_replica()?
+            .storage
+            .machine
+            .get_current()
+            .state;
+        let read = move || select_flagged(&state, identifiers);
+        let result = self.inner.runtime.spawn_blocking(read).await;
+        Ok(result
+            .map_err(|_| Unavailability::Stopped)?
+            .map_err(|_| Unavailability::StorageFailure)?)
+    }
+}
+
+fn select_flagged(
+    state: &State,
+    identifiers: Vec<NormalizedIdentifier>,
+) -> io::Result<Vec<NormalizedIdentifier>> {
+    let results = identifiers
+        .into_iter()
+        .map(|identifier| Ok(is_flagged(state, &identifier)?.then_some(identifier)));
+    results.filter_map(Result::transpose).collect()
 }
 
 fn is_flagged(state: &State, identifier: &NormalizedIdentifier) -> io::Result<bool> {

@@ -69,6 +69,22 @@ fn hits_are_attributed_and_counted_over_all_nodes_and_their_restarts() {
 }
 
 #[test]
+fn counts_survive_a_stop_of_all_nodes() {
+    let cluster = TestCluster::start();
+    cluster.save_report("m02-0", "peer", &["peer-only"]);
+    cluster.wait_for_flags("m00-0", "peer-only", 6, 1);
+    let nodes = ["m01-0", "m01-1", "m01-2"];
+    for node in nodes {
+        assert_ne!(send_complete_query(&cluster, node, &["peer-only"]), "clear");
+    }
+    for node in nodes {
+        cluster.processes.stop_node(node).unwrap();
+    }
+    cluster.restart_member("m01");
+    wait_for_counts(&cluster, "m01-0", [3, 3, 3]);
+}
+
+#[test]
 fn acknowledged_outcomes_count_once_after_lost_disks_and_a_restore() {
     let cluster = TestCluster::start();
     let send_batch = |node, batch_index: usize| {

@@ -77,7 +77,7 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         shutdown.await;
         let drain = async {
             tokio::join!(node.drain(), server.shutdown());
-            node.try_save_verdict_counts().await;
+            node.save_final_verdict_counts().await;
         };
         node.standby.flush_during(drain).await;
         let log_record = node

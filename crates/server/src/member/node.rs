@@ -192,7 +192,7 @@ impl Node {
             allows_background_queries: config.allow_background_queries,
             queries,
             flagged_log: Default::default(),
-            process_counts: super::statistics::ProcessCounts::generate(),
+            process_counts: super::statistics::ProcessCounts::load(&config.manifest_dir),
             tokenizations: Arc::default(),
             chunk_scheduler: ChunkScheduler::default(),
             query_runtime: tokio::runtime::Handle::current(),
