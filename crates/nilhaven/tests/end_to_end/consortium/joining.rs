@@ -1,10 +1,12 @@
-//! A member joins while another one is down for maintenance.
+//! A member joins while another one is down for maintenance, or before its own nodes run.
+
+use std::time::Instant;
 
 use nilhaven_cluster::PortReservation;
 use nilhaven_manifest::{Manifest, MemberId};
 
 use super::{Operators, list_nodes};
-use crate::harness::{Api, TestCluster};
+use crate::harness::{Api, TestCluster, wait_until};
 
 /// Returns a member of which a key holder becomes a table holder when one more member joins.
 fn find_affected_member(manifest: &Manifest) -> usize {
@@ -50,4 +52,32 @@ fn member_in_maintenance_stays_covered_when_a_newcomer_changes_its_holders_kinds
     for querier in queriers.chain(["new-bank-0"]) {
         api.wait_for_flags(querier, "mule", 5, 2);
     }
+}
+
+#[test]
+fn newcomer_is_absent_only_since_its_admission() {
+    let cluster = TestCluster::start_with(|spec| {
+        (spec.members, spec.nodes_per_member, spec.min_responders) = (5, 1, 2)
+    });
+    let operators = Operators::for_cluster(&cluster);
+    let consortium = &cluster
+        .processes
+        .get_prepared()
+        .manifest
+        .manifest()
+        .consortium;
+    let enrolment = format!("org init --consortium {consortium} --name new-bank --role member");
+    operators.run_command("new-bank", &enrolment);
+    let hash = operators.sign_version("--add new-bank", &["new-bank"]);
+    let started_at = Instant::now();
+    operators.publish_manifests(&cluster, &hash, &list_nodes(&cluster));
+    let absent_ms = wait_until("the newcomer is absent", || {
+        let status = cluster
+            .send_until_available("a0", "GET", "/v1/status", "")
+            .json;
+        let absent_ms = status["members"][5]["absent_for_ms"].as_u64();
+        absent_ms.ok_or(status)
+    });
+    // The admission is dated by the coordinator's last step.
+    assert!(u128::from(absent_ms) < started_at.elapsed().as_millis() + 500);
 }
