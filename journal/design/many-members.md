@@ -107,7 +107,7 @@ losses by a factor of two. The rows are cumulative. Their warm-up was 1 s, and a
 - **Spreading.** A burst of 400 frames took a slow machine 10 ms, which the response timeout learned: 27 ms, against 20 now. Gaps of 32 and 48 µs were no better.
 - **Phases.** Publishing that starts at one moment stays in phase, and then filled the slowest interface once a second. Real clusters on one machine start over several seconds, and showed no such peak.
   Phases for all members made two publishing tests miss their timeouts, and small consortia need none. One of the two shows a harmless gap: a holder's sibling refuses the last version of a stopped owner
-  if the owner's CA is retired in the second before that version is passed on.
+  if the owner's CA is retired in the second before that version is passed on. It then fetches that version from the sibling (`every_holder_node_gets_the_last_version_although_its_ca_is_retired_at_once`).
 - **Closing.** An overdue query without k members in whole cohorts was closed again in every step, 50 times in one batch. It now waits 2 ms between attempts.
 
 Tried and dropped:

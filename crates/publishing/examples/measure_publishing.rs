@@ -35,6 +35,7 @@ impl SyntheticStore {
                 });
                 StoreReply::ReadChanges(Some(Changes {
                     outdated_shards: Vec::new(),
+                    is_scheduling: false,
                     position: LogPosition::default(),
                     token_count: self.token_count,
                     shards: runs.collect(),

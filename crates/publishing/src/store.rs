@@ -46,6 +46,8 @@ pub struct Changes {
     pub outdated_shards: Vec<Range<u16>>,
     /// The days from the store's current one for which every shard has levels.
     pub unix_days: RangeInclusive<u32>,
+    /// Whether the levels of coming days are still being computed. Each one would be a change to a shard that is built now.
+    pub is_scheduling: bool,
     /// The maximum report age that the store has applied to all reports. During a change it is 0, which no manifest has.
     pub max_report_age_days: Option<u32>,
     /// The tokens that changed since their shards' scans; `None` if they exceed the request's

@@ -39,6 +39,8 @@ pub struct MemoryStore {
     pub are_levels_unknown: bool,
     /// Whether reads get [`StoreReply::UnknownDay`].
     pub is_day_unknown: bool,
+    /// See [`Changes::is_scheduling`].
+    pub is_scheduling: bool,
     /// See [`Changes::max_report_age_days`].
     pub max_report_age_days: Option<u32>,
     position: LogPosition,
@@ -191,6 +193,7 @@ impl MemoryStore {
                 .collect(),
             shards,
             unix_days: 0..=0,
+            is_scheduling: self.is_scheduling,
             max_report_age_days: self.max_report_age_days,
             changes: is_usable.then_some(changes),
         }

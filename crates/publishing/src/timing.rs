@@ -17,6 +17,8 @@ pub(crate) const VERSION_RECEIPT_TIMEOUT: Micros = 200 * MILLISECOND;
 pub(crate) const VERSION_BYTE_TIMEOUT_NS: u64 = 200;
 /// The same for a shard, which has up to 3 MB. It starts again while the shard is in a queue.
 pub(crate) const SHARD_RECEIPT_TIMEOUT: Micros = 2 * SECOND;
+/// How often a single holder, which may cheat, can make an owner start a new term.
+pub(crate) const REFUSAL_INTERVAL: Micros = 600 * SECOND;
 /// An import counts as finished this long after its last write.
 pub(crate) const IMPORT_IDLE_TIMEOUT: Micros = 2 * SECOND;
 
@@ -54,6 +56,9 @@ pub(crate) const DECLINE_DURATION: Micros = 60 * SECOND;
 pub(crate) const MAX_DECLINE_DURATION: Micros = 600 * SECOND;
 /// An owner that has sent a relay no minimum for this long counts as absent, even if a node of it is connected.
 pub(crate) const PUBLISHER_TIMEOUT: Micros = 2 * VERSION_INTERVAL;
+/// A holder that no relay has answered for this long erases what it holds. Peers refuse a removed member,
+/// so it may never get the manifest version that says so.
+pub const ISOLATION_TIMEOUT: Micros = 72 * 3_600 * SECOND;
 /// An offered version may be superseded, yet allowed until its lease ends. The offer of the newer
 /// version then follows within this time.
 pub(crate) const CATCH_UP_DELAY: Micros = MINIMUM_LEASE + 2 * INVENTORY_INTERVAL;

@@ -39,6 +39,8 @@ pub struct Changes {
     pub outdated_shards: Vec<Range<u16>>,
     /// The days from the current one for which every shard has levels. Those of other days are arbitrary.
     pub unix_days: RangeInclusive<u32>,
+    /// Whether the levels of coming days are still being computed. Each one would be a change to a shard that is built now.
+    pub is_scheduling: bool,
     /// The maximum report age that applies to all reports. While some have a former one it is 0, which no manifest has.
     pub max_report_age_days: Option<u32>,
     /// Each token whose levels differ from its shard's, with the base levels and the current levels.
@@ -178,10 +180,13 @@ impl Store {
 fn has_missed_rotation(build: &Build, progress: &Progress, unix_time_ms: i64) -> bool {
     let logged_day = i64::from(progress.unix_day);
     let rotation_day = unix_time_ms.saturating_sub(ROTATION_PERIOD_MS) / DAY_MS;
-    // Each report that is scheduled after the rebuild would be a change in the delta.
-    let last_midnight_ms = (logged_day + DAY_COUNT as i64 - 1) * DAY_MS;
-    i64::from(build.unix_day) < rotation_day.min(logged_day)
-        && progress.has_scheduled_through(last_midnight_ms)
+    i64::from(build.unix_day) < rotation_day.min(logged_day) && !is_scheduling(progress)
+}
+
+/// See [`Changes::is_scheduling`].
+fn is_scheduling(progress: &Progress) -> bool {
+    let last_day = i64::from(progress.unix_day) + DAY_COUNT as i64 - 1;
+    !progress.has_scheduled_through(last_day * DAY_MS)
 }
 
 impl State {
@@ -247,6 +252,7 @@ impl State {
             Changes {
                 max_report_age_days: progress.age_limit.get_applied_days().unwrap_or(Some(0)),
                 position: progress.get_position(),
+                is_scheduling: is_scheduling(progress),
                 token_count: self.index.len() as u64,
                 outdated_shards: (all_shards.builds.values())
                     .filter(is_outdated)

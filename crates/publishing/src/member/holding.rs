@@ -9,7 +9,9 @@ use crate::message::{MemberMessage, MemberNodeId, SiblingMessage, Transmit, enco
 use crate::outbox::{Lane, Ticket};
 use crate::payload::{PayloadId, SealedPayload};
 use crate::siblings::list_nodes;
-use crate::timing::{INVENTORY_INTERVAL, Micros, SIBLING_BATCH_MARGIN, URGENT_INVENTORY_DELAY};
+use crate::timing::{
+    INVENTORY_INTERVAL, ISOLATION_TIMEOUT, Micros, SIBLING_BATCH_MARGIN, URGENT_INVENTORY_DELAY,
+};
 
 /// With fewer holders of its kind, a version must not wait on one node of each.
 const MIN_HOLDERS_FOR_BATCHES: usize = 3;
@@ -30,6 +32,16 @@ impl StandbyMember {
     /// Erases what this node holds, because its member has left the consortium.
     pub fn discard_holdings(&mut self) {
         self.holder.discard_all();
+    }
+
+    pub(super) fn discard_if_isolated(&mut self, now: Micros) {
+        if self.context.relays.count_current(now) > 0 {
+            self.isolated_since = None;
+        } else if now >= *self.isolated_since.get_or_insert(now) + ISOLATION_TIMEOUT {
+            self.isolated_since = None;
+            self.holder.discard_all();
+            self.holder.apply_topology(&self.context);
+        }
     }
 
     /// Returns the owners whose tables this node has no memory for.

@@ -45,6 +45,8 @@ pub(crate) struct Context {
     pub witness_key: WitnessKey,
     /// Whether this member is known to have signed a minimum. Before its first, there is nothing to withdraw.
     pub has_minimum: bool,
+    /// From when one holder's refusal suffices to raise the store's epoch.
+    pub next_refusal_at: Micros,
     pub sizing: Sizing,
     pub rng: StdRng,
     pub relays: Relays,
@@ -98,6 +100,8 @@ pub struct StandbyMember {
     /// Whether a sibling has sent a payload since the end of its last batch.
     has_sibling_payload: bool,
     next_inventory_at: Micros,
+    /// Since when no relay has been current.
+    isolated_since: Option<Micros>,
 }
 
 impl StandbyMember {
@@ -118,6 +122,7 @@ impl StandbyMember {
             secret_key: secret_key.clone(),
             witness_key: WitnessKey::new(&secret_key),
             has_minimum: false,
+            next_refusal_at: 0,
             relay_epochs: RelayEpochs::default(),
             sizing,
             rng: StdRng::from_seed(seed),
@@ -139,6 +144,7 @@ impl StandbyMember {
             are_holdings_due: false,
             has_sibling_payload: false,
             next_inventory_at: 0,
+            isolated_since: None,
         }
     }
 
@@ -334,7 +340,7 @@ impl StandbyMember {
             }
             RelayMessage::Receipt { holder, receipt } => {
                 self.update_publisher(now, |publisher, context| {
-                    publisher.handle_receipt(holder, &receipt, context)
+                    publisher.handle_receipt(holder, &receipt, context, now)
                 });
             }
             RelayMessage::Fetch {
@@ -421,6 +427,7 @@ impl StandbyMember {
     fn run_periodic_work(&mut self, now: Micros) {
         self.context.relay_epochs.remove_expired(now);
         self.update_outdated_versions(now);
+        self.discard_if_isolated(now);
         self.witness_reader.send_checks(&mut self.context);
         (self.context.siblings).send_batches(&mut self.context.outbox, now);
         self.send_inventory(None);

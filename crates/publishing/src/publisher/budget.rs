@@ -30,6 +30,12 @@ impl ChangeBudget {
         }
     }
 
+    /// Returns the most changes that the first delta after a build of all shards may have. With more, the owner
+    /// builds them once more: a relay delays shards when it is full, but drops versions, which ends covers.
+    pub fn get_max_backlog(layout: Layout) -> usize {
+        2 * layout.delta_capacity
+    }
+
     /// Returns the capacity of the delta for `change_count` changes, at most `max_delta_capacity`.
     pub fn fit_changes(
         &mut self,
@@ -127,7 +133,7 @@ mod tests {
         }
     }
 
-    /// Returns the traffic, in multiples of the idle one, of a large owner whose first delta needs two doublings.
+    /// Returns the traffic, in multiples of the idle one, of a large owner whose first delta, after the second build, still needs two doublings.
     fn simulate_backlog() -> Vec<f64> {
         let entries = simulate_owner(50_000_000, |second| f64::from(second == 0) * 50_000.0);
         let idle = entries[entries.len() - 1] as f64;
@@ -144,13 +150,16 @@ mod tests {
 
     /// With 2 billion identifiers, four times the idle traffic has filled the relays' default bandwidth.
     #[test]
-    #[should_panic(expected = "times the idle traffic")]
-    fn known_issue_changes_during_the_first_build_multiply_the_traffic() {
-        let factor = simulate_backlog().into_iter().fold(0.0, f64::max);
-        assert!(
-            factor < 2.1,
-            "the owner sends {factor:.1} times the idle traffic"
-        );
+    fn largest_backlog_doubles_the_traffic_only_until_it_fits() {
+        let token_count = 50_000_000;
+        let backlog = ChangeBudget::get_max_backlog(Sizing::default().compute_layout(token_count));
+        let entries = simulate_owner(token_count, |second| {
+            f64::from(second == 0) * backlog as f64
+        });
+        let idle = entries[entries.len() - 1];
+        assert!(entries[0] > idle);
+        assert!(entries.iter().all(|&count| 10 * count < 21 * idle));
+        assert!(entries[20 * 60..].iter().all(|&count| count == idle));
     }
 
     #[test]

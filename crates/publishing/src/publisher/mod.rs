@@ -24,7 +24,8 @@ use crate::payload::{Metadata, PayloadId, Sealer, VersionMetadata};
 use crate::sizing::Layout;
 use crate::store::{Changes, LeaderTerm, LogPosition, StoreReply, StoreRequest};
 use crate::timing::{
-    IMPORT_IDLE_TIMEOUT, Micros, VERSION_INTERVAL, WITHDRAWAL_TIMEOUT, compute_repeat_time,
+    IMPORT_IDLE_TIMEOUT, Micros, REFUSAL_INTERVAL, VERSION_INTERVAL, WITHDRAWAL_TIMEOUT,
+    compute_repeat_time,
 };
 use crate::witness::Witness;
 use budget::ChangeBudget;
@@ -36,9 +37,6 @@ use shards::ShardScheduler;
 
 /// The newest versions whose receipts are counted.
 const MAX_SENT_VERSIONS: usize = 3;
-/// The changes that accumulate while discarded shards are rebuilt cause one more rebuild, if that
-/// costs less than this many deltas with them.
-const MAX_REBUILD_COST_IN_DELTAS: usize = 32;
 /// After this many reads in a withdrawal without a new shard, a commit of staged reports stops waiting.
 const MAX_STALLED_COMMIT_READS: u32 = 60;
 /// The same if no holders are reachable.
@@ -78,6 +76,8 @@ pub(crate) struct Publisher {
     follows_discard: bool,
     /// [`Changes::outdated_shards`] of the last read.
     outdated_shards: Vec<Range<u16>>,
+    /// [`Changes::is_scheduling`] of the last read.
+    is_store_scheduling: bool,
     /// The consecutive reads that had outdated shards while the owner was withdrawn, since the last new shard.
     withdrawn_commit_reads: u32,
     next_timeout: Micros,
@@ -121,6 +121,7 @@ impl Publisher {
             import_ends_at: None,
             follows_discard: false,
             outdated_shards: Vec::new(),
+            is_store_scheduling: false,
             withdrawn_commit_reads: 0,
             next_timeout: 0,
         }
@@ -159,12 +160,13 @@ impl Publisher {
     }
 
     /// A restored store may have lost a term whose versions reached holders, but never a minimum. One
-    /// holder's word ends only a session that gets no version confirmed.
-    fn handle_refusal(&mut self, holder: MemberId, context: &mut Context) {
+    /// holder's word ends a session that gets versions confirmed only once in [`REFUSAL_INTERVAL`].
+    fn handle_refusal(&mut self, holder: MemberId, context: &mut Context, now: Micros) {
         self.refusing_holders.insert(holder);
         let is_stuck =
             self.confirmed_sequence.is_none() && self.next_sequence > MAX_SENT_VERSIONS as u64;
-        if is_stuck || self.refusing_holders.len() > 1 {
+        if is_stuck || self.refusing_holders.len() > 1 || now >= context.next_refusal_at {
+            context.next_refusal_at = now + REFUSAL_INTERVAL;
             self.advance_epoch(self.session.term, context);
         }
     }
@@ -179,10 +181,16 @@ impl Publisher {
         self.gate.add_write(position, now + timeout);
     }
 
-    pub fn handle_receipt(&mut self, holder: MemberId, receipt: &Receipt, context: &mut Context) {
+    pub fn handle_receipt(
+        &mut self,
+        holder: MemberId,
+        receipt: &Receipt,
+        context: &mut Context,
+        now: Micros,
+    ) {
         let version = (self.sent_versions.iter_mut()).find(|version| version.id == receipt.id);
         if version.is_some() && receipt.is_refusal() {
-            return self.handle_refusal(holder, context);
+            return self.handle_refusal(holder, context, now);
         }
         let delivery = version.map(|version| &mut version.delivery);
         if let Some(delivery) = delivery.or_else(|| self.shards.find_delivery(receipt.id)) {
@@ -245,6 +253,7 @@ impl Publisher {
     fn handle_changes(&mut self, mut view: Changes, context: &mut Context, now: Micros) {
         (self.level_changes).handle_read(Some(&view), self.next_sequence, now);
         self.set_outdated_shards(&view, context, now);
+        self.is_store_scheduling = view.is_scheduling;
         if !context.has_holders() {
             if view.shards.iter().any(|(_, label)| label.is_some()) {
                 context.store_requests.push_back(StoreRequest::ClearLabels);
@@ -267,12 +276,9 @@ impl Publisher {
         }
         // Neither an import nor a mass change says anything about the rate of later changes, so they
         // should not grow the budget.
-        let table_capacity = usize::from(layout.shard_count) * layout.shard_capacity;
         let max_change_count = match (follows_import, std::mem::take(&mut self.follows_discard)) {
             (true, _) => layout.delta_capacity,
-            (false, true) => {
-                (layout.delta_capacity).max(table_capacity / MAX_REBUILD_COST_IN_DELTAS)
-            }
+            (false, true) => ChangeBudget::get_max_backlog(layout),
             (false, false) => usize::MAX,
         };
         let changes = (view.changes.take()).filter(|changes| changes.len() <= max_change_count);
@@ -443,6 +449,9 @@ impl Publisher {
             return;
         };
         let sealer = &self.sealers.table;
+        if self.is_store_scheduling && self.follows_discard {
+            return;
+        }
         self.shards.rebuild_stale_shards(layout, sealer, context);
         if !self.gate.is_stopping {
             self.shards

@@ -2,7 +2,7 @@
 
 use nilhaven_manifest::NodeId;
 use nilhaven_publishing::timing::{MILLISECOND, SECOND};
-use nilhaven_publishing::{HolderCounts, Uncovered};
+use nilhaven_publishing::{HolderCounts, StoreRequest, Uncovered};
 use nilhaven_standby::HolderKind;
 
 use crate::cluster::*;
@@ -143,4 +143,22 @@ fn table_that_fits_once_is_accepted_again_after_a_rebuild() {
             has_declined |= cluster.get_coverage() == Err(Uncovered::HoldersUnreachable);
         }
     }
+}
+
+#[test]
+fn shards_are_not_built_while_the_store_schedules_the_coming_days() {
+    let mut cluster = Cluster::start(7);
+    cluster.store.is_scheduling = true;
+    let term = cluster.store.get_term();
+    cluster
+        .store
+        .handle_request(StoreRequest::ClearLabels, term);
+    cluster.run_for(2 * SECOND);
+    cluster.shard_build_count = 0;
+    cluster.write_level(0, 1, false);
+    cluster.run_for(SIZING.rotation_period);
+    assert_eq!(cluster.shard_build_count, 0);
+    assert!(cluster.is_acknowledged());
+    cluster.store.is_scheduling = false;
+    cluster.run_until(3 * SECOND, Cluster::is_covered);
 }

@@ -159,3 +159,21 @@ fn read_does_not_ignore_a_retired_minimum_that_recovered_relays_have_missed() {
     let witness = cluster.read_witness(0, 5 * SECOND).unwrap();
     assert!(witness.index >= cluster.writes[0].position.index);
 }
+
+#[test]
+fn every_holder_node_gets_the_last_version_although_its_ca_is_retired_at_once() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(seed);
+        cluster.run_for(seed * 125 * MILLISECOND);
+        cluster.start_flush();
+        write_and_stop_owner(&mut cluster);
+        publish_cas(&mut cluster, 1..=1);
+        cluster.run_for(2 * MINIMUM_LEASE);
+        assert_eq!(cluster.gap_count, 0, "seed {seed}");
+        assert_eq!(
+            cluster.count_planned_nodes(get_relay(0)),
+            Some(16),
+            "seed {seed}"
+        );
+    }
+}

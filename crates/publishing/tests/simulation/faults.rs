@@ -287,3 +287,22 @@ fn restored_owner_is_covered_although_holders_have_versions_of_a_lost_term() {
     assert!(cluster.is_acknowledged());
     assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(16));
 }
+
+#[test]
+fn restored_owner_regains_the_only_holder_that_has_versions_of_a_lost_term() {
+    let mut cluster = Cluster::start(12);
+    let (store, disks) = (cluster.store.clone(), cluster.disks.clone());
+    let mut holder_disks = cluster.holder_disks.clone();
+    (0..3).for_each(|_| cluster.elect_leader(0));
+    cluster.run_for(7 * SECOND);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.run_for(5 * SECOND);
+    for node in &cluster.list_holder_nodes(HolderKind::Key)[..NODE_COUNT.into()] {
+        holder_disks.insert(*node, cluster.holder_disks[node].clone());
+    }
+    (cluster.store, cluster.disks, cluster.holder_disks) = (store, disks, holder_disks);
+    cluster.restart_from_disks(&list_all_nodes());
+    cluster.elect_leader(0);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(16));
+}

@@ -1,7 +1,7 @@
 //! Holders that restart from their disks. The cluster itself checks that no plan has a stale version.
 
 use nilhaven_manifest::{MemberId, NodeId};
-use nilhaven_publishing::timing::{MILLISECOND, MINIMUM_LEASE, SECOND};
+use nilhaven_publishing::timing::{ISOLATION_TIMEOUT, MILLISECOND, MINIMUM_LEASE, SECOND};
 use nilhaven_standby::HolderKind;
 use rand::RngExt;
 
@@ -158,6 +158,27 @@ fn removed_member_erases_its_files_and_writes_no_more() {
         .for_each(|&node| cluster.discard_holdings(node));
     cluster.run_for(3 * SECOND);
     assert_eq!(count_files(&cluster, &nodes), 0);
+}
+
+#[test]
+fn holder_that_no_relay_answers_erases_its_files_after_three_days() {
+    let mut cluster = Cluster::start(9);
+    let nodes = list_nodes(MemberId(1));
+    cluster.kill_nodes(&list_aggregators());
+    for (duration, has_files) in [
+        (ISOLATION_TIMEOUT - 10 * SECOND, true),
+        (10 * SECOND, false),
+    ] {
+        cluster.run_for(2 * SECOND);
+        (list_all_nodes().into_iter()).for_each(|node| cluster.pause_node(node, duration));
+        cluster.run_for(duration + SECOND);
+        assert_eq!(count_files(&cluster, &nodes) > 0, has_files);
+    }
+
+    cluster.restart_nodes(&list_aggregators());
+    cluster.run_until(15 * SECOND, |cluster| {
+        cluster.count_planned_nodes(get_relay(0)) == Some(16)
+    });
 }
 
 #[test]

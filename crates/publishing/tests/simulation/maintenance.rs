@@ -261,3 +261,15 @@ fn holder_that_cannot_fetch_the_table_of_a_running_owner_still_gets_ready() {
         0
     );
 }
+
+#[test]
+#[should_panic(expected = "an unstaged import has ended the cover")]
+fn known_issue_change_of_more_levels_than_a_delta_holds_withdraws_the_cover() {
+    let mut cluster = Cluster::start(1);
+    (0..400).for_each(|index| cluster.write_level(index, 2, true));
+    cluster.run_until(SECOND, Cluster::is_acknowledged);
+    assert!(
+        cluster.get_coverage().is_ok(),
+        "an unstaged import has ended the cover"
+    );
+}

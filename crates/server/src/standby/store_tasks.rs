@@ -173,6 +173,7 @@ fn convert_changes(view: nilhaven_store::Changes) -> Changes {
             .map(|(buckets, label)| (buckets, label.and_then(|label| label.try_into().ok())))
             .collect(),
         unix_days: view.unix_days,
+        is_scheduling: view.is_scheduling,
         max_report_age_days: view.max_report_age_days,
         changes: (view.changes).map(|changes| changes.into_iter().map(convert_change).collect()),
     }

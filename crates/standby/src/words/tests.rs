@@ -205,3 +205,21 @@ fn known_issue_a_table_holder_makes_only_hits_undecodable() {
         "decoding fails only for a hit"
     );
 }
+
+#[test]
+#[should_panic(expected = "the words of two honest holders do not decode")]
+fn known_issue_a_few_covers_in_a_million_do_not_decode() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let [table, key] = generate_outputs([None, None], 10_000, &mut rng);
+    for _ in 0..200 {
+        let batch_key = rng.random();
+        let [table, key] =
+            [(HolderKind::Table, &table), (HolderKind::Key, &key)].map(|(kind, outputs)| {
+                encode_outputs(kind, batch_key, outputs, |_| FieldElement::ONE).words
+            });
+        assert!(
+            decode_words(&table, &key).iter().all(Option::is_some),
+            "the words of two honest holders do not decode"
+        );
+    }
+}

@@ -248,3 +248,22 @@ async fn decaying_levels_match_the_reports_at_every_time() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn store_is_scheduling_until_the_look_ahead_has_passed_the_days_of_a_shard() {
+    let (directory, options) = (TempDir::new().unwrap(), StoreOptions::default());
+    let mut storage = open_storage(directory.path(), &options).await.unwrap();
+    let mut report = create_report("case-1", &[1]);
+    report.content.expires_at_ms = Some(1_003 * DAY_MS);
+    for (index, operation, expected) in [
+        (0, Operation::Save(report), true),
+        (1, Operation::StartLookAhead, false),
+    ] {
+        let entry = create_entry(index, Some(1_000 * DAY_MS), vec![operation]);
+        apply_entries(&mut storage.machine, vec![entry])
+            .await
+            .unwrap();
+        let view = storage.machine.get_current().state.read_changes(0, 0);
+        assert_eq!(view.unwrap().is_scheduling, expected);
+    }
+}
