@@ -70,4 +70,4 @@ so the changes since its first shards had doubled its budget twice; the scheduli
 By the budget's rule, two doublings stayed for two windows of 15 minutes, and the last for 30 more. Those that a first delta needs now end as soon as the changes fit, since they say nothing about later ones. In the budget's unit test,
 four times the idle traffic falls to twice within 9 minutes, and to idle within 17. **This shortens the saturation and does not prevent it**, and was not run on a cluster. If changes continue to overflow the delta, the windows apply as before.
 
-Not built: delaying the first shards until the cursor has caught up, or limiting the doublings by what the relays have left.
+The [later fix](../bugs/first-tables-saturate-relays.md) delays the first shards until the cursor has caught up, and limits the first delta.
