@@ -11,3 +11,4 @@ The restore exited with 0, flagged a removed identifier again, and expired a ren
 The inputs are equal and the right results differ, so only the operator can decide. The restore keeps the row, names the report, and exits with 1. Restoring backups and exports first gives the conflict to the import instead.
 
 **Test.** `amendment_does_not_replace_a_row_with_other_content_from_a_source_file`. It replaces a test that demanded the guess.
+A row's own level was overwritten in the same way, which `restored_level_replaces_that_of_the_original_but_not_another_from_a_source_file` shows.

@@ -175,13 +175,17 @@ impl Transaction<'_> {
         let is_order_reversed = saved_revision > FIRST_REVISION
             && saved_history != provenance.history
             && revision.cmp(&saved_revision) == saved_history.cmp(&provenance.history);
-        if saved.has_same_content(restored) {
+        let is_first = saved_revision == FIRST_REVISION;
+        // A row from a source file may have a later level than the backup.
+        let has_other_level = is_first
+            && saved.content.level.is_some()
+            && saved.content.level != restored.content.level;
+        if saved.has_same_content(restored) && !has_other_level {
             // That comparison ignores the levels of different revisions.
             return Ok(is_order_reversed && saved.content.level != restored.content.level);
         }
         let saved_provenance = self.read_saved_provenance(saved, saved_history)?;
         let saved_origin = saved_provenance.get_origin(&saved.content);
-        let is_first = saved_revision == FIRST_REVISION;
         let is_extension = || extends_report(&restored.content, &saved.content);
         let is_other_report = match saved_origin.matches(&provenance.get_origin(&restored.content))
         {

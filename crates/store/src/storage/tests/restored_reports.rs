@@ -244,6 +244,28 @@ async fn amendment_does_not_replace_a_row_with_other_content_from_a_source_file(
     }
 }
 
+#[tokio::test]
+async fn restored_level_replaces_that_of_the_original_but_not_another_from_a_source_file() {
+    let create_save = |level| {
+        let mut report = create_revision(1, 10);
+        report.content.level = level;
+        Operation::Save(report)
+    };
+    let mut source = create_member(0, &[]).await;
+    source.apply_operation(create_save(Some(2)));
+    change_level(&mut source, 2, 1);
+    for (level, expected) in [
+        (Some(2), SaveOutcome::Amended),
+        (None, SaveOutcome::Amended),
+        (Some(4), SaveOutcome::Conflict),
+    ] {
+        let mut member = create_member(0, &[]).await;
+        member.apply_operation(create_save(level));
+        let outcome = member.apply_operation(back_up(&source));
+        assert_eq!(outcome, Outcome::Save(expected), "{level:?}");
+    }
+}
+
 fn change_level(machine: &mut Machine, revision: u64, level: u8) {
     let outcome = machine.apply_operation(Operation::ChangeLevel(LevelChange {
         report_id: "a".to_owned(),
