@@ -20,6 +20,7 @@ static NEXT_REQUEST_ID: LazyLock<AtomicU64> = LazyLock::new(|| rand::random::<u6
 fn precedes_write(action: AuditAction) -> bool {
     use AuditAction::*;
     // A revocation or a withdrawal must take effect while a node is stalled, and has no write copy.
+    // In a store that is not behind, the same holds for `AcceptLoss`, which only abandons restores.
     !matches!(
         action,
         Read | Search
@@ -29,6 +30,7 @@ fn precedes_write(action: AuditAction) -> bool {
             | IssueBackupKey
             | RevokeToken
             | Approve
+            | AcceptLoss
     )
 }
 

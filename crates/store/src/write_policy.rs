@@ -121,7 +121,11 @@ impl Operation {
             Self::ChangeApiToken(_) => (Replicated, Copy::Nothing, Rows::ApiTokens),
             Self::RestoreServiceLevel { .. } => (Replicated, Copy::Nothing, Rows::ServiceLevels),
             Self::RestoreAuditEntry(_) => (Witnessed, Copy::Operation, Rows::AuditLog),
-            Self::Barrier | Self::FinishRestores(_) => (Witnessed, Copy::Nothing, Rows::Nothing),
+            Self::Barrier | Self::FinishRestores(Some(_)) => {
+                (Witnessed, Copy::Nothing, Rows::Nothing)
+            }
+            // The operator must be able to abandon a restore that a node's failure has ended. Disks that lack it give no levels.
+            Self::FinishRestores(None) => (Committed, Copy::Nothing, Rows::Nothing),
             Self::RaiseEpoch(_)
             | Self::StartHistory
             | Self::RequestSweep

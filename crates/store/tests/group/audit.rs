@@ -70,6 +70,32 @@ async fn entry_of_a_write_needs_three_copies_and_that_of_a_read_a_majority() {
 }
 
 #[tokio::test]
+async fn restore_can_be_abandoned_while_one_of_three_nodes_is_down() {
+    let mut member = Member::start(3).await;
+    let leader = member.group.find_leader().await;
+    let backup = nilhaven_api::BackupVersion {
+        backup_id: "backup".to_owned(),
+        version: 0,
+    };
+    let reports = crate::harness::create_reports(10..11)
+        .into_iter()
+        .map(Into::into)
+        .collect();
+    (member
+        .group
+        .get_store(leader)
+        .restore_part(reports, &backup)
+        .await)
+        .unwrap();
+    member.group.kill_node((leader + 1) % 3);
+    let store = member.group.get_store(leader);
+    assert!(store.is_restore_unfinished());
+    record_event(store, AuditAction::AcceptLoss).await.unwrap();
+    assert!(!store.accept_loss(None).await.unwrap());
+    assert!(!store.is_restore_unfinished());
+}
+
+#[tokio::test]
 async fn store_that_is_behind_records_only_what_a_restore_needs() {
     let mut member = Member::start(1).await;
     member.replace_disks(true);
