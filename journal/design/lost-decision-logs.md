@@ -74,7 +74,7 @@ Each names two histories with the same inputs, which need different answers. Tha
 | limit | the other history |
 |---|---|
 | Replaced machines still run as a majority, and a gateway reaches only them, and no sibling that has heard their replacements. | A partition from the minority and from the siblings, in which it must answer. Asking siblings first would stop a member with two nodes down. |
-| The member has lost its records, the aggregators' disks have no vote or the ID was over 1 s ahead of the restart, and no two running members remember a lost vote. | A founding, or a power cut after which that ID is new. Both must serve. |
+| The member has lost its records, the aggregators' disks have no vote and no marker, or the ID was over 1 s ahead of the restart, and no two running members remember a lost vote. | A founding, or a power cut after which that ID is new. Both must serve. |
 | Every machine returns to one earlier state, and all clocks return to that time. | A power cut at that time, after which the ID is new. |
 | All member nodes crash within 2 s of an answer, and the disks return to a state in which a minority holds another, unchosen value for that ID. | That value was chosen, and one of its voters has lost its disk in the power cut. The fault model requires its answer. |
 | The only node that has seen the lost votes is down, and its siblings do not know the ID's range: they never heard of its lead, or their clocks are behind or step back. | That node was idle. |

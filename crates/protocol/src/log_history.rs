@@ -25,6 +25,13 @@ pub struct LogPosition {
 }
 
 impl LogPosition {
+    /// Stands for the unknown position of a disk that lacks synced data. Unlike an empty disk, it may have held votes.
+    pub const ALTERED: Self = Self {
+        recovery_epoch: 0,
+        watermark_ms: 0,
+        vote_count: u64::MAX,
+    };
+
     /// Returns whether the disk holds a vote, or has expired one. A first recovery writes the watermark 1.
     pub fn shows_votes(self) -> bool {
         self.vote_count > 0 || self.watermark_ms > 1
@@ -61,8 +68,15 @@ pub struct RestartSource {
     pub aggregator: u8,
     /// See [`get_run_id`].
     pub run_id: u32,
-    /// `None` if its disk is empty or damaged.
+    /// `None` if its disk is empty, and [`LogPosition::ALTERED`] if it is known to be old or damaged.
     pub position: Option<LogPosition>,
+}
+
+impl RestartSource {
+    /// Returns the position up to which the disk holds every vote, if there is one.
+    pub fn get_intact_position(&self) -> Option<LogPosition> {
+        (self.position).filter(|&position| position != LogPosition::ALTERED)
+    }
 }
 
 /// A recovery without a quorum of voting sources, which may have lost chosen values.

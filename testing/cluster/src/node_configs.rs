@@ -20,7 +20,7 @@ use crate::{ClusterError, ClusterSpec};
 
 pub(crate) const CAPTURE_FILE_NAME: &str = "frames.jsonl";
 /// Attestation markers are in the node directory, so that they are deleted with the cluster.
-pub(crate) const RUNTIME_DIRECTORY_NAME: &str = "run";
+pub const RUNTIME_DIRECTORY_NAME: &str = "run";
 const HTTP_IDENTITY_PATH: &str = "keys/http.pem";
 
 /// Returns the data directory, which is relative to the node directory unless `data_root` is set.

@@ -7,6 +7,7 @@ use nilhaven_manifest::NodeId;
 use super::attestation::save_recoveries;
 use super::registers::Registers;
 use crate::decision_store::{BucketSnapshot, DecisionStore, DiskState};
+use crate::log_history::LogPosition;
 use crate::message::{AcceptorMessage, Outbox, RecoveryReply, RecoveryRequest, SourceState};
 use crate::query::QueryKey;
 use crate::time::Micros;
@@ -76,7 +77,9 @@ pub(super) fn answer_request<S: DecisionStore>(
             confirmed_epoch: registers.attestor.confirmed_epoch,
             recovery_epochs: registers.attestor.get_recovery_epochs(),
             position: match registers.store.get_evidence().state {
-                DiskState::Altered => registers.store.get_undamaged_position(),
+                DiskState::Altered => {
+                    (registers.store.get_undamaged_position()).or(Some(LogPosition::ALTERED))
+                }
                 _ => registers.store.get_position(),
             },
         })

@@ -346,7 +346,7 @@ pub struct SourceState {
     pub confirmed_epoch: u32,
     /// A marker or a voting acceptor is superseded if its confirmed epoch is below that acceptor's entry here.
     pub recovery_epochs: RecoveryEpochs,
-    /// The disk's position, unless it is empty or damaged.
+    /// See [`RestartSource::position`](crate::log_history::RestartSource::position).
     pub position: Option<LogPosition>,
 }
 

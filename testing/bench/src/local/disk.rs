@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::{fs, io};
 
-use nilhaven_cluster::{ClusterFile, NodeInfo};
+use nilhaven_cluster::{ClusterFile, NodeInfo, RUNTIME_DIRECTORY_NAME};
 use nilhaven_config::{MANIFEST_DIRECTORY_NAME, OPENINGS_FILE_NAME};
 use walkdir::WalkDir;
 
@@ -16,10 +16,11 @@ pub(super) fn remove_directory(path: &Path) -> Result<(), BenchError> {
     check_removal(fs::remove_dir_all(path), path)
 }
 
-/// Deletes the data of `node`, and the openings by which it would show that the aggregators have lost theirs.
+/// Deletes the data of `node`, and the openings and markers by which it would show that data is lost.
 pub(super) fn reset_node(node: &NodeInfo) -> Result<(), BenchError> {
     let path = (node.config.with_file_name(MANIFEST_DIRECTORY_NAME)).join(OPENINGS_FILE_NAME);
     check_removal(fs::remove_file(&path), &path)?;
+    remove_directory(&node.config.with_file_name(RUNTIME_DIRECTORY_NAME))?;
     remove_directory(&node.data_dir)
 }
 

@@ -2,6 +2,7 @@
 
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::aggregator::{Acceptor, AggregatorNode, Position, Proposer};
+use nilhaven_protocol::decision_store::DiskState;
 use nilhaven_protocol::member::MemberNode;
 use nilhaven_protocol::time::Micros;
 use rand::rngs::StdRng;
@@ -255,6 +256,12 @@ impl Cluster {
     pub fn restore_disk(&mut self, node: NodeId) {
         self.crash_node_unchecked(node, DiskFault::Damaged);
         self.get_machine(node).disk.restore_snapshot();
+    }
+
+    /// The same as [`Self::restore_disk`] without a reboot, so that the marker shows the disk to be old.
+    pub fn restore_volume(&mut self, node: NodeId) {
+        self.restore_disk(node);
+        self.get_machine(node).disk.evidence.state = DiskState::Altered;
     }
 
     /// The same as [`Self::restore_disk`] with the marker of that time, as from a snapshot of the whole machine.

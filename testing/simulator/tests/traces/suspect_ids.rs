@@ -188,6 +188,20 @@ fn old_disks_reopen_no_id_if_every_member_has_lost_its_record() {
 }
 
 #[test]
+fn old_disks_under_their_markers_reopen_no_id_if_every_member_has_lost_its_record() {
+    let mut cluster = start_system(1);
+    let earlier_request = decide_request(&mut cluster, QUERIER);
+    back_up_disks(&mut cluster);
+    cluster.run_for(SECOND);
+    let request = decide_request(&mut cluster, QUERIER);
+    crash_members(&mut cluster, Replaced);
+    A[..3].iter().for_each(|&node| cluster.restore_volume(node));
+    A[..3].iter().for_each(|&node| cluster.start_node(node));
+    assert_request_expires(&mut cluster, request);
+    assert_answer_is_retained(&mut cluster, earlier_request);
+}
+
+#[test]
 fn power_failure_with_a_lost_disk_keeps_an_answer_that_has_one_vote_left() {
     let mut cluster = start_system(1);
     let request = decide_request_without_a2(&mut cluster);

@@ -321,7 +321,7 @@ impl Continuity {
             };
             if run.id == source.run_id {
                 running_count += 1;
-            } else if source.position < run.position {
+            } else if source.get_intact_position() < run.position {
                 run.is_rolled_back = true;
                 current_count -= 1;
             } else {
