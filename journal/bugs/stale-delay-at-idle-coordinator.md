@@ -23,3 +23,7 @@ Starting after 1 s passed the simulator's timing tests on one commit, and missed
 The advice can be 5 s late. It can still miss a delay of over 1.3 s while each coordinator gets a query every 1.3 to 5 s.
 
 **Tests.** `testing/simulator/tests/traces/forecasts.rs`.
+
+**A second attempt** to start after 1 s was not kept. It fixed the case of a member that became slow after a query, and the simulator's load tests passed.
+But an expected failure among the timing tests, on the high load's regression limit, no longer failed as it should, and the cause was again not traced. The test of sparse queries
+failed already at 400 ms, because its member is slow only just after a query, and so answered the earlier probes promptly. That test needs a lasting delay before another attempt.

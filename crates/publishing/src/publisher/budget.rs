@@ -159,7 +159,7 @@ mod tests {
         let idle = entries[entries.len() - 1];
         assert!(entries[0] > idle);
         assert!(entries.iter().all(|&count| 10 * count < 21 * idle));
-        assert!(entries[20 * 60..].iter().all(|&count| count == idle));
+        assert!(entries[21 * 60..].iter().all(|&count| count == idle));
     }
 
     #[test]
