@@ -115,6 +115,9 @@ groups:
         expr: >-
           sum(rate(nilhaven_queries_total{outcome!="verdict"}[5m]))
           / sum(rate(nilhaven_queries_total[5m])) > 0.001
+          and (sum(increase(nilhaven_queries_total{outcome!="verdict"}[5m])) >= 20
+          or sum(rate(nilhaven_queries_total{outcome!="verdict"}[5m]))
+          / sum(rate(nilhaven_queries_total[5m])) > 0.05)
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -219,3 +219,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="NilhavenClientCertificatesRejected", instance="often"}', value: 1}
           - {labels: '{alertname="NilhavenTlsReloadFailed", instance="invalid"}', value: 1}
+
+  - name: a few refusals at a low rate raise no alert
+    interval: 1m
+    input_series:
+      - {series: 'nilhaven_queries_total{outcome="verdict"}', values: 0+360x20}
+      - {series: 'nilhaven_queries_total{outcome="quorum_unreachable"}', values: 0+1x20}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: NilhavenRefusalRateHigh, exp_alerts: []}
+
+  - name: a member whose few queries are all refused gets an alert
+    interval: 1m
+    input_series:
+      - {series: 'nilhaven_queries_total{outcome="quorum_unreachable"}', values: 0+1x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: NilhavenRefusalRateHigh
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: 100% of queries are refused}
