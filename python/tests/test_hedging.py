@@ -6,11 +6,19 @@ import subprocess
 import sys
 import threading
 import time
+from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from nilhaven import AsyncClient, Client, Identifier, RetryPolicy, UnavailableError
+from nilhaven import (
+    AsyncClient,
+    Client,
+    Identifier,
+    RetryPolicy,
+    SkippedIdentifier,
+    UnavailableError,
+)
 
 DEVICE = [Identifier("device", "d-17")]
 # An attempt outlasts the call, so only a hedge can get past a paused node.
@@ -116,6 +124,18 @@ def test_an_incomplete_verdict_is_shown_as_incomplete(nodes):
     response = Client(nodes[0].url, "token", query_policy=POLICY).query(DEVICE)
     assert not response.complete
     assert str(response) == "clear (incomplete: 38 of 40 members counted)"
+
+
+def test_a_verdict_is_shown_with_its_caveats(nodes):
+    response = Client(nodes[0].url, "token", query_policy=POLICY).query(DEVICE)
+    response = replace(response, complete=True, members_counted=40)
+    skipped = SkippedIdentifier("invalid_identifier", "identifiers[1].value", "")
+    for changes, expected in [
+        ({"identifiers": (skipped, *response.identifiers)}, "1 of 2 identifiers not checked"),
+        ({"verdict": "suspicious", "may_include_expired": True}, "possibly with expired reports"),
+        ({"may_use_former_report_age": True}, "possibly by a former maximum report age"),
+    ]:
+        assert str(replace(response, **changes)).endswith(f"40 members counted; {expected})")
 
 
 def test_a_client_works_after_close_and_fork_and_exits_without_warnings(nodes):

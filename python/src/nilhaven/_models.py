@@ -102,7 +102,16 @@ class VerdictResponse:
     def __str__(self) -> str:
         prefix = "" if self.complete else "incomplete: "
         counts = f"{self.members_counted} of {self.member_count} members counted"
-        return f"{self.verdict} ({prefix}{counts})"
+        notes = [prefix + counts]
+        skipped_count = sum(isinstance(entry, SkippedIdentifier) for entry in self.identifiers)
+        if skipped_count:
+            notes.append(f"{skipped_count} of {len(self.identifiers)} identifiers not checked")
+        # An expired report can only raise a verdict.
+        if self.may_include_expired and self.verdict != "clear":
+            notes.append("possibly with expired reports")
+        if self.may_use_former_report_age:
+            notes.append("possibly by a former maximum report age")
+        return f"{self.verdict} ({'; '.join(notes)})"
 
 
 @dataclass(frozen=True, slots=True)
