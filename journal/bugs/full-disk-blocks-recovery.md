@@ -15,5 +15,4 @@ would cover only the cases in which the founder is present, and would change the
 
 **Cost.** One more sync in each start and recovery.
 
-**Tests.** `attested_majority_recovers_beside_a_running_node_whose_disk_refuses_writes`. For the limit,
-`known_issue_attested_majority_recovers_after_a_generation_was_only_prepared` is expected to fail.
+**Tests.** `attested_majority_recovers_beside_a_running_node_whose_disk_refuses_writes`. The limit was [lifted later](prepared-generation-needs-every-node.md).

@@ -1,24 +1,35 @@
-# A store that fails while it starts a generation needs every node (open)
+# A store that failed while it started a generation needed every node
 
 **Found by** the store's model, when [attestation](../design/attestation.md) was designed.
 
-**Symptom.** The nodes fail after they have prepared a generation, and before its founder has admitted them. An attested majority then waits for the missing node.
+**How it showed.** The coordinator or the founder failed after the nodes had prepared a generation, and before the founder had admitted them. An attested majority with intact disks then waited for the missing node.
 
-**Cause.** That node may be the founder and only voter, and so a quorum by itself.
+**Cause.** A generation began with its founder as the only voter. The missing node could therefore be a quorum by itself, and nothing on the other disks ruled that out.
 
-**Attempt.** In the model, an attested majority always recovered, and a lease needed the confirmation of a majority of the whole group instead. Within a second, both modes of the model found
-a schedule in which an intact disk diverged. The schedule was not traced, but a lone founder can still commit entries. Preventing that probably needs a generation that starts with all of its voters, which is another protocol than that of release 0.4.0.
+**Attempts that failed.** In the model, an attested majority always recovered, and a lease needed a majority of the whole group instead. An intact disk then diverged, because a lone founder still commits entries.
+Later the coordinator withdrew a preparation that had failed, which covered neither its own failure nor the founder's. The fix deletes that step.
 
-**Partial fix.** If a node failed or stalled before it had prepared, the others kept a generation that nobody could have founded. Their coordinator now resumes them without a founder,
-and they restore their previous votes. That is safe because only this coordinator knows the IDs of the freeze, and no Raft has run since. The model has that step, and
-`majority_recovers_after_a_node_fails_between_freeze_and_prepare` shows it. The bug remains if the coordinator or the founder is the node that fails.
+**Fix.**
 
-A founder with all voters would not suffice either. Two nodes of three cannot tell whether the third has prepared generation 512. If it has, their next one must be higher. If not, it must be
-[lower](../design/attestation.md#the-store-needs-more-than-a-majority). That needs a further durable step between preparing and founding.
+| change | why |
+|---|---|
+| The first voters are the founder and each node whose last entry is in the founder's log. | Such a node loses no entry and needs no snapshot, so the checks of an admission are not needed. Any other node joins as before. |
+| Each node syncs those voters with the generation, and keeps them until its log has an entry of that generation or a later one. | An attested majority examines them like the voters of its highest log: its markers must list their runs, and the missing nodes must be no quorum of them. |
+| A new step, *reserve*, syncs only the number on every node before any node prepares it. | Two nodes of three could not tell whether the third knew of generation 512. If it does, their next one must be higher, and [otherwise lower](../design/attestation.md#the-store-needs-more-than-a-majority). Now it does if either has prepared 512, and otherwise nobody has founded it. |
 
-Naming the founder in the prepared vote would cover only a coordinator that fails while another node is the founder, since that founder knows that it founded nothing. It needs a new request and a new
-meaning of the stored vote, for a window of one sync, and was not built.
+Making every participant a first voter was rejected: a group with two empty disks would answer nothing until a snapshot had arrived, and the model's `FoundWithAnyLog` shows a diverged state being served.
 
-The wait ends when the missing node returns, or when an empty node starts with its number.
+**My first version was unsafe.** It let a marker count for a node that was only a first voter, which a node on an earlier machine can be without catching up. The model found a diverged intact disk in its 50,710th schedule.
+The node must also be a voter in the highest log, as `prepared_generation_does_not_attest_a_node_that_the_highest_log_lacks` shows.
 
-**Test.** `known_issue_attested_majority_recovers_after_a_generation_was_only_prepared`, which is expected to fail.
+**Tests.** `majority_recovers_without_the_founder_of_a_prepared_generation` runs real nodes. `attested_majority_recovers_after_a_generation_was_only_prepared` was the expected failure.
+The model now purges founders' logs and crashes nodes between the steps, and requires recoveries that follow an interrupted generation. It detects the removal of each new rule but the reservation, whose counterexample needs
+about eight particular faults in a row. `reserved_generation_keeps_the_next_one_above_those_of_a_majority` has that case.
+
+**Cost.** One more sync and round trip in a group recovery, and an election among the first voters. It saves their admissions, which took three commits each. The log has a new row, and the messages changed.
+
+## What remains
+
+The majority still waits for missing nodes that were most of the first voters. That takes a fault of the other logs as well: they were empty, diverged, or further behind than the founder's log reaches, or they ended with entries that the founder lacks.
+Those voters may have led by themselves, so no rule can skip them. The same holds for a generation that release 0.6.0 prepared, and after 16 interrupted generations in a row.
+`attested_majority_waits_for_a_node_that_may_lead_alone` shows it. The wait ends when such a node returns, or when an empty node starts with its number.

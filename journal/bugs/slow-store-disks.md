@@ -14,12 +14,10 @@
 
 A longer timeout at the frozen nodes was rejected, because it would lengthen the outage after a coordinator's crash. One stalled vote also suspended a node's elections for up to six times the stall, and now for at most 18 s.
 
-**Result.** On processes, all three nodes stayed ready for the 45 s of the run. Most saves still exceed the request timeout, since each needs both slow disks.
+**Result.** On processes, all three nodes stayed ready for the 45 s of the run. Most saves still exceeded the request timeout, since each needs both slow disks.
 With the leader killed and one slow follower, lookups resumed after 5 s.
 
-**What stays open.** A save that arrives during a sync waits for its end and then for its own, which takes up to 4.6 s. A log has one sync at a time, and an unconfirmed write is promised to fail after 3 s.
-With a longer `request_timeout_ms`, which is no node setting, the same saves succeed, but as a default that would delay the 503 of every other outage.
-`known_issue_saves_succeed_while_most_disks_are_slow` and `saves_succeed_on_slow_disks_with_a_longer_request_timeout` show both.
+Saves were [fixed later](saves-time-out-on-slow-disks.md).
 
 **Cost.** A disk that stalls during a recovery delays it by 15 s instead of 5 s. Votes still time out after 3 s, so slower disks elect no leader.
 

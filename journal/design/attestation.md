@@ -54,7 +54,7 @@ so the assumption above remains only for the log of an earlier release without a
 
 ## The store needs more than a majority
 
-A generation begins with one voter, so a missing node may be a quorum by itself. The model gained markers, operators and moves:
+A generation can begin with one voter, so a missing node may be a quorum by itself. The model gained markers, operators and moves:
 
 | rule removed | first failing seed |
 |---|---|
@@ -89,6 +89,6 @@ Time from the start of the killed processes, in a debug build with 6 members of 
 
 - Nothing detects a machine that is resumed from a snapshot of its memory, a majority that returns to earlier machines, or the
   original of a moved disk whose copy an operator attested, except a store's witness in the last two cases, and [a committee's](../bugs/unnoticed-loss-of-values.md).
-- A store that fails between preparing a generation and admitting its voters needs every node.
+- A store needs a missing founder if [too few logs continued its own](../bugs/prepared-generation-needs-every-node.md#what-remains).
 
 [relay-recovery](relay-recovery.md) applies attestation to the relays.

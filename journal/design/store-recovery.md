@@ -19,6 +19,8 @@ With a single founding voter, everyone else comes in by the ordinary join, so th
 no generation tag, since they name a Raft ID and every ID is new after a freeze. Every node is needed anyway, so the
 lowest-numbered one coordinates, unless it lacks a link ([recovery-without-coordinator](../bugs/recovery-without-coordinator.md)).
 
+The founder's peers [later became first voters too](../bugs/prepared-generation-needs-every-node.md), if their logs are prefixes of its own.
+
 ## Why it is safe
 
 1. An ID runs once, so within a generation this is Raft with crash-stop nodes and membership changes. A log ID contains

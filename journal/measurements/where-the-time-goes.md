@@ -166,3 +166,9 @@ because the optional work took 40% more CPU time and admission took busy cores f
 | faults.toml | **4efde619 lost more verdicts than 0.6.0,** 51 to 78% of them as `overloaded`. Nearly all fell in the seconds after nodes restart, at 20, 40 and 105 s. The likely cause is that recovering nodes find fewer idle cores, since a query takes 20 to 26% more CPU time. The restrictions above came after that commit. |
 
 The timing rules did not become fewer: the frame interval and the hedge delay went, and the choice of the uplink node, spare nodes and the new window added rules. Nobody has counted them again.
+
+## A report's acknowledgement
+
+**The wait for the next standby version owns the 1.3 s.** An owner publishes one version a second, changed or not, so that holders cannot see when it writes, and a write is acknowledged once the relays have a minimum that includes it.
+On one machine, 270 saves 37 ms apart were acknowledged in 11 bursts 1.00 s apart. In each, the youngest save had taken 0.07 to 0.35 s, and the oldest about 1 s more. So p99 is the interval plus the path through the holders and the relays' sync,
+which is 0.3 s on separate machines. A shorter interval would multiply the standby traffic, and a version for each write would show its time.

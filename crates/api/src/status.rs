@@ -191,6 +191,9 @@ pub struct StoreState {
     /// Why the node's latest attempt to update levels from its scoring service failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring_error: Option<String>,
+    /// Why the node's latest attempt to open or to compact its files failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storage_error: Option<String>,
     /// Whether the store has the member's acknowledged writes. Release 0.3.0 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<crate::HistoryState>,

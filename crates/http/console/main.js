@@ -39,6 +39,7 @@ function listStoreFaults(store) {
   return [
     ...(canSaveReports(store) ? [] : [absence]),
     ...(store.scoring_error ? [store.scoring_error, pending] : []),
+    ...(store.storage_error ? [store.storage_error] : []),
     ...(store.clock_error ? [store.clock_error] : []),
   ];
 }

@@ -56,6 +56,7 @@ pub(crate) async fn run_compactions(node: &Node, replica: &Replica) {
         if replica.storage.find_storage_key(current_key) != current_key {
             match replica.storage.reencrypt_databases().await {
                 Ok(()) => {
+                    *node.storage_error.write() = None;
                     tracing::info!(%current_key, "the store's files use the current storage key")
                 }
                 Err(error) if Failure::from_error(&error) == Failure::Corrupt => {
@@ -63,6 +64,10 @@ pub(crate) async fn run_compactions(node: &Node, replica: &Replica) {
                 }
                 Err(error) => {
                     failures.increment(1);
+                    node.record_storage_error(
+                        "encrypt its files under the current storage key",
+                        &error,
+                    );
                     tracing::error!(%error, "cannot encrypt the store's files under the current storage key; will retry");
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
@@ -86,6 +91,7 @@ pub(crate) async fn run_compactions(node: &Node, replica: &Replica) {
         let started_at = Instant::now();
         match compact_files(node, replica).await {
             Ok(log_index) => {
+                *node.storage_error.write() = None;
                 let duration_ms = started_at.elapsed().as_millis();
                 tracing::info!(
                     log_index,
@@ -98,6 +104,7 @@ pub(crate) async fn run_compactions(node: &Node, replica: &Replica) {
             }
             Err(error) => {
                 failures.increment(1);
+                node.record_storage_error("compact its files", &error);
                 tracing::error!(%error, "cannot remove erased content from the store's files; will retry");
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }

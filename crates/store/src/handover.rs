@@ -289,33 +289,37 @@ mod tests {
         .await;
     }
 
-    /// Returns whether two saves succeed that start 200 ms apart, while two of three disks are slow.
-    async fn save_on_slow_disks(mut group: Group) -> bool {
-        group.start_all().await;
+    /// The saves outnumber the batches in flight, so some also wait in the queue. `offsets` are from the leader's number.
+    async fn save_on_slow_disks(group_size: usize, offsets: &[usize], sync_duration: Duration) {
+        let group = Group::start(group_size).await;
         let leader = group.find_leader().await;
-        for follower in [(leader + 1) % 3, (leader + 2) % 3] {
-            let disk = get_replica(&group, follower).storage.disk.clone();
-            *disk.log_write_delay.lock() = Some(SLOW_SYNC_DURATION);
+        for offset in offsets {
+            let disk = get_replica(&group, (leader + offset) % group_size)
+                .storage
+                .disk
+                .clone();
+            *disk.log_write_delay.lock() = Some(sync_duration);
         }
         let store = group.get_store(leader);
-        let saves = (0..2).map(|number| async move {
-            tokio::time::sleep(Duration::from_millis(200 * number)).await;
-            store.save_reports(create_reports(number..number + 1)).await
+        let saves = [0, 200, 1_000, 1_200, 3_000, 3_200].map(|delay_ms| async move {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            store
+                .save_reports(create_reports(delay_ms..delay_ms + 1))
+                .await
         });
-        join_all(saves).await.iter().all(Result::is_ok)
+        for result in join_all(saves).await {
+            result.expect("a save times out");
+        }
     }
 
     #[tokio::test]
-    #[should_panic(expected = "a save times out")]
-    async fn known_issue_saves_succeed_while_most_disks_are_slow() {
-        assert!(save_on_slow_disks(Group::new(3)).await, "a save times out");
+    async fn saves_succeed_while_most_disks_are_slow() {
+        save_on_slow_disks(3, &[1, 2], SLOW_SYNC_DURATION).await;
     }
 
     #[tokio::test]
-    async fn saves_succeed_on_slow_disks_with_a_longer_request_timeout() {
-        let mut group = Group::new(3);
-        group.options.request_timeout_ms = 30_000;
-        assert!(save_on_slow_disks(group).await);
+    async fn saves_succeed_while_the_leader_of_five_is_slow_but_not_stalled() {
+        save_on_slow_disks(5, &[0], Duration::from_millis(1_800)).await;
     }
 
     #[tokio::test]

@@ -49,6 +49,7 @@ mod retokenization;
 mod scorer_agreement;
 mod sibling_clocks;
 mod staging;
+mod staging_window;
 mod statistics;
 mod status;
 mod storage;
@@ -59,6 +60,7 @@ mod test_data;
 mod timekeeping;
 mod write_copies;
 mod write_policy;
+mod write_timeout;
 mod writer;
 
 pub use crate::storage::report_age::MaxReportAge;

@@ -26,6 +26,7 @@ use crate::status::{Role, StoreStatus};
 use crate::storage::directory::DataDirectory;
 use crate::supervisor::Control;
 use crate::timekeeping::ExpiryCheck;
+use crate::write_timeout::TimeoutExtension;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// Covers a change of leader and the withdrawal of a publisher that is behind.
@@ -57,6 +58,9 @@ pub(crate) struct Node {
     /// a lock that the lookup's caller holds.
     pub had_relay_majority: AtomicBool,
     pub expiry_check: ExpiryCheck,
+    pub timeout_extension: TimeoutExtension,
+    /// See [`StoreStatus::storage_error`].
+    pub storage_error: RwLock<Option<String>>,
     pub unix_clock: RwLock<UnixClock>,
     pub clock_source: RwLock<Option<crate::sibling_clocks::ClockSource>>,
     pub trace_source: RwLock<Option<crate::query_traces::TraceSource>>,
@@ -188,6 +192,19 @@ impl Node {
     where
         F: Future<Output = Result<T, Unavailability>>,
     {
+        self.retry_during(tokio::time::sleep_until(deadline), attempt)
+            .await
+    }
+
+    /// Like [`Self::retry_until`], with the end of `timeout` as the deadline.
+    pub(crate) async fn retry_during<T, F>(
+        &self,
+        timeout: impl Future<Output = ()>,
+        attempt: impl Fn(Arc<Replica>) -> F,
+    ) -> Result<T, Unavailability>
+    where
+        F: Future<Output = Result<T, Unavailability>>,
+    {
         let mut last_cause = Unavailability::Timeout;
         let retry = async {
             loop {
@@ -198,8 +215,20 @@ impl Node {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
         };
-        let result = tokio::time::timeout_at(deadline, retry).await;
-        result.map_err(|_| last_cause)
+        let result = tokio::select! {
+            biased;
+            value = retry => Some(value),
+            () = timeout => None,
+        };
+        result.ok_or(last_cause)
+    }
+
+    /// Shows in the status that `action` has failed. Only the log has the error's text, which can quote stored bytes.
+    pub(crate) fn record_storage_error(&self, action: &str, error: &std::io::Error) {
+        let cause = error.kind();
+        *self.storage_error.write() = Some(format!(
+            "the store cannot {action} ({cause}), and retries; see the node's log"
+        ));
     }
 
     pub(crate) fn get_status(&self) -> StoreStatus {
@@ -207,6 +236,7 @@ impl Node {
             is_ready: self.is_ready(),
             connected_peers: self.links.list_connected_peers().into_iter().collect(),
             lease_age_ms: self.lease.get_age_ms(),
+            storage_error: self.storage_error.read().clone(),
             ..StoreStatus::default()
         };
         let Ok(replica) = self.get_replica() else {

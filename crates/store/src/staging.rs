@@ -20,8 +20,6 @@ use crate::storage::state::State;
 use crate::store::Store;
 use crate::writer::{commit_operation, commit_operations, take_batch};
 
-/// Staged bytes that a node has in flight, as many as in its import queue. A live write waits behind no more.
-pub(crate) const MAX_STAGING_BYTES: usize = 768 << 10;
 /// How long a tokenized batch waits for its turn, and then for room in the delta. A retry would use the import budget again.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The level changes at which even a tokenized batch waits. The rest of the delta is for live writes.
@@ -117,14 +115,14 @@ impl Store {
         operations: Vec<Operation>,
         byte_count: usize,
     ) -> Result<(LogPosition, Vec<Outcome>), StoreError> {
-        let permits = self.inner.staging_permits.clone();
+        let window = self.inner.staging_window.clone();
         let write = |node: Arc<Node>| async move {
-            let acquisition = permits.acquire_many(byte_count.min(MAX_STAGING_BYTES) as u32);
-            let _permit = (timeout(QUEUE_TIMEOUT, acquisition).await)
+            let mut reservation = (timeout(QUEUE_TIMEOUT, window.reserve_bytes(byte_count)).await)
                 .map_err(|_| Unavailability::Overloaded)?;
             if !wait_for_delta_capacity(&node, MAX_CHANGE_COUNT, QUEUE_TIMEOUT).await? {
                 return Ok(None);
             }
+            reservation.started_at = Instant::now();
             (commit_operations(&node, operations, Current).await).map(Some)
         };
         (self.run_on_store_thread(write).await?).ok_or(StoreError::StagingPaused)

@@ -55,6 +55,8 @@ pub struct StoreStatus {
     pub sweep_position: Option<u64>,
     /// Why this node's latest attempt to update levels from its scoring service failed.
     pub scoring_error: Option<String>,
+    /// Why this node's latest attempt to open or to compact its files failed.
+    pub storage_error: Option<String>,
     /// Reports that count.
     pub live_report_count: u64,
     /// Tokens in the index.

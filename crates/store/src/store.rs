@@ -38,6 +38,7 @@ use crate::report::{
     validate_report_id,
 };
 use crate::rescoring::instance::ScoringService;
+use crate::staging_window::StagingWindow;
 use crate::status::StoreStatus;
 use crate::storage::directory::DataDirectory;
 use crate::storage::level_rules::LevelRules;
@@ -68,8 +69,7 @@ pub(crate) struct Inner {
     pub runtime: Handle,
     pub live_writes: WriteQueue,
     pub imports: WriteQueue,
-    /// One for each staged byte in flight.
-    pub staging_permits: Arc<Semaphore>,
+    pub staging_window: Arc<StagingWindow>,
     read_permits: Semaphore,
     /// Dropping the sender stops the thread. Sending on it asks for a handover first.
     thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
@@ -154,6 +154,8 @@ impl Store {
             are_levels_withheld: false.into(),
             relay_check: RwLock::new(Arc::new(|| true)),
             had_relay_majority: true.into(),
+            timeout_extension: Default::default(),
+            storage_error: Default::default(),
             expiry_check: ExpiryCheck::default(),
             clock_source: RwLock::default(),
             trace_source: Default::default(),
@@ -187,7 +189,7 @@ impl Store {
                 runtime: handle.clone(),
                 live_writes,
                 imports,
-                staging_permits: Semaphore::new(crate::staging::MAX_STAGING_BYTES).into(),
+                staging_window: Arc::new(StagingWindow::new()),
                 read_permits,
                 thread,
             }),

@@ -1,5 +1,6 @@
 //! The life cycle of a node: open storage, run Raft, freeze for a group recovery, reopen on failure.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crate::node::Node;
 use crate::raft_types::{Entry, LogId, Membership, RaftId, Vote, create_log_id};
 use crate::recovery::admission::join_group;
 use crate::recovery::coordinator::{FREEZE_TIMEOUT, PROBE_TIMEOUT, create_log_report, probe_nodes};
+use crate::recovery::generation_record::PreparedGeneration;
 use crate::recovery::history::run_history_checks;
 use crate::recovery::rules::{self, FrozenReport};
 use crate::replica::Replica;
@@ -40,9 +42,15 @@ const MAX_SEARCH_STEP: u32 = 64;
 /// A step of group recovery, with the channel for its response.
 pub(crate) enum Control {
     Freeze(oneshot::Sender<FrozenReport>),
-    Prepare {
+    Reserve {
         raft_id: RaftId,
         generation: u32,
+        log_ids: Vec<LogId>,
+        done: oneshot::Sender<Vec<LogId>>,
+    },
+    Prepare {
+        raft_id: RaftId,
+        prepared: PreparedGeneration,
         done: oneshot::Sender<()>,
     },
     Resume {
@@ -64,6 +72,7 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
         let (disk, opened_at) = (DiskExecutor::default(), Instant::now());
         let Err(error) = run_on_storage(node, disk.clone(), last_failure, &mut controls).await;
         node.lease.revoke();
+        node.record_storage_error("use its data directory", &error);
         metrics::gauge!("nilhaven_store_ready").set(0);
         tracing::error!(%error, "the store has stopped, and will reopen its data directory");
         if opened_at.elapsed() > HEALTHY_RUN_DURATION {
@@ -134,23 +143,33 @@ async fn run_on_storage(
         storage.verify_tables().await?;
     }
     prepare_storage(&mut storage).await?;
-    let mut raft_id = RaftId::generate(node.number);
+    *node.storage_error.write() = None;
+    let (mut raft_id, mut resumption) = (create_run_id(node)?, None::<oneshot::Sender<()>>);
     loop {
         node.history.start_run();
-        node.directory.attestor.record_run(raft_id)?;
         let replica = Arc::new(Replica::start(node, raft_id, storage.clone()).await?);
         *node.replica.write() = Some(replica.clone());
+        if let Some(done) = resumption {
+            let _ = done.send(());
+        }
         let freeze = run_until_freeze(node, &replica, controls).await;
         *node.replica.write() = None;
         replica.raft.shutdown().await.map_err(io::Error::other)?;
         let reporter = freeze?;
         prepare_storage(&mut storage).await?;
-        raft_id = stay_frozen(node, &mut storage, reporter, controls).await?;
+        (raft_id, resumption) = stay_frozen(node, &mut storage, reporter, controls).await?;
     }
 }
 
+/// The marker lists the ID at once, because a founder can make it a voter before it runs.
+fn create_run_id(node: &Node) -> io::Result<RaftId> {
+    let raft_id = RaftId::generate(node.number);
+    node.directory.attestor.record_run(raft_id)?;
+    Ok(raft_id)
+}
+
 /// Also writes the vote again. A full or read-only disk then fails before its node takes part in a
-/// recovery, and not after the others have prepared a generation, which would need every node.
+/// recovery, and not in each attempt.
 async fn prepare_storage(storage: &mut Storage) -> io::Result<()> {
     storage.prepare_for_run().await?;
     let vote = get_vote(storage);
@@ -207,41 +226,60 @@ async fn run_until_freeze(
     }
 }
 
-/// Takes part in one group recovery while Raft is stopped, and returns the ID of the next run.
+/// Takes part in one group recovery while Raft is stopped. Returns the ID of the next run, and the
+/// channel for the response to [`Control::Resume`].
 async fn stay_frozen(
     node: &Node,
     storage: &mut Storage,
     reporter: oneshot::Sender<FrozenReport>,
     controls: &mut mpsc::Receiver<Control>,
-) -> io::Result<RaftId> {
-    let (mut frozen_id, mut frozen_vote) = (RaftId::default(), get_vote(storage));
+) -> io::Result<(RaftId, Option<oneshot::Sender<()>>)> {
+    let mut helper = StorageHelper::new(&mut storage.log, &mut storage.machine);
+    let memberships = helper.get_membership().await.map_err(io::Error::other)?;
+    let (mut frozen_id, mut first_voters) = (RaftId::default(), None);
     let mut control = Control::Freeze(reporter);
     loop {
-        let vote = get_vote(storage);
-        let term = vote.leader_id.term;
+        let mut log = create_log_report(node, storage, memberships.effective().membership());
         // A send fails only if the request's task has gone, and then the coordinator starts over.
         match control {
             Control::Freeze(reporter) => {
-                (frozen_id, frozen_vote) = (RaftId::generate(node.number), vote);
-                let mut helper = StorageHelper::new(&mut storage.log, &mut storage.machine);
-                let memberships = helper.get_membership().await.map_err(io::Error::other)?;
+                (frozen_id, first_voters) = (create_run_id(node)?, None);
                 let _ = reporter.send(FrozenReport {
                     raft_id: frozen_id,
-                    log: create_log_report(node, storage, memberships.effective().membership()),
+                    log,
                 });
+            }
+            Control::Reserve {
+                raft_id,
+                generation,
+                log_ids,
+                done,
+            } if raft_id == frozen_id => {
+                log.record.reserve_generation(generation);
+                (storage
+                    .log
+                    .save_generation_record(log.record, get_vote(storage)))
+                .await?;
+                let mut found_ids = Vec::new();
+                for log_id in log_ids {
+                    if storage.log.can_continue_from(Some(log_id)).await? {
+                        found_ids.push(log_id);
+                    }
+                }
+                let _ = done.send(found_ids);
             }
             Control::Prepare {
                 raft_id,
-                generation,
+                prepared,
                 done,
-            } if raft_id == frozen_id && generation > rules::get_generation(term) => {
-                storage
-                    .log
-                    .save_vote(&Vote::new(
-                        rules::get_first_term(generation),
-                        RaftId::default(),
-                    ))
-                    .await?;
+            } if raft_id == frozen_id && prepared.generation > log.generation => {
+                let vote = Vote::new(
+                    rules::get_first_term(prepared.generation),
+                    RaftId::default(),
+                );
+                first_voters = Some(prepared.voters.clone());
+                log.record.prepare_generation(prepared);
+                storage.log.save_generation_record(log.record, vote).await?;
                 let _ = done.send(());
             }
             Control::Resume {
@@ -249,35 +287,34 @@ async fn stay_frozen(
                 founder,
                 done,
             } if raft_id == frozen_id => {
-                if founder == frozen_id {
-                    found_generation(storage, frozen_id, term).await?;
-                } else if founder == RaftId::default() && vote != frozen_vote {
-                    // Nobody founds the prepared generation, and only its coordinator has seen the
-                    // vote. The marker comes first, because the disk must never be behind it.
-                    node.directory.attestor.record_vote(frozen_vote)?;
-                    storage.log.save_vote(&frozen_vote).await?;
+                if let Some(voters) = first_voters.filter(|_| founder == frozen_id) {
+                    found_generation(storage, frozen_id, voters).await?;
                 }
-                let _ = done.send(());
-                return Ok(frozen_id);
+                return Ok((frozen_id, Some(done)));
             }
-            Control::Prepare { .. } | Control::Resume { .. } => {}
+            Control::Reserve { .. } | Control::Prepare { .. } | Control::Resume { .. } => {}
         }
         match tokio::time::timeout(FREEZE_TIMEOUT, controls.recv()).await {
             Ok(Some(next)) => control = next,
-            _ => return Ok(frozen_id),
+            _ => return Ok((frozen_id, None)),
         }
     }
 }
 
-/// Writes what a leader of `term` with `raft_id` as the only voter would have left on disk. Raft
-/// then starts as that former leader, and elects itself at once.
-async fn found_generation(storage: &mut Storage, raft_id: RaftId, term: u64) -> io::Result<()> {
+/// Writes what a leader `raft_id` of the prepared term would have left on disk after a change to
+/// `voters`. Raft then starts as that former leader, and campaigns at once.
+async fn found_generation(
+    storage: &mut Storage,
+    raft_id: RaftId,
+    voters: BTreeSet<RaftId>,
+) -> io::Result<()> {
+    let term = get_vote(storage).leader_id.term;
     storage
         .log
         .save_vote(&Vote::new_committed(term, raft_id))
         .await?;
     let log_id = create_log_id(term, raft_id, storage.log.get_last_log_id().next_index());
-    let membership = Membership::new_with_defaults(vec![[raft_id].into()], []);
+    let membership = Membership::new_with_defaults(vec![voters], []);
     storage
         .log
         .append_and_sync(Entry {

@@ -18,6 +18,7 @@ use crate::raft_types::{LogPosition, Operation, Outcome};
 use crate::recovery::history::{HistoryError, HistoryRequirement};
 use crate::replica::Replica;
 use crate::write_policy::{Durability, get_durability};
+use crate::write_timeout::{MAX_EXTENSION, wait_for_write_timeout};
 
 /// A batch is closed once it reaches this size, about 2,700 single-identifier reports.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
@@ -140,7 +141,8 @@ async fn run_batcher(
         }
         // Under overload, a write that is about to time out would only waste the leader's time.
         let earliest_deadline = Instant::now() + node.get_request_timeout() / 3;
-        for late in writes.extract_if(.., |write| write.deadline < earliest_deadline) {
+        let extension = node.timeout_extension.get_current() * 2 / 3;
+        for late in writes.extract_if(.., |write| write.deadline + extension < earliest_deadline) {
             let _ = late.caller.send(Err(Unavailability::Timeout));
         }
         if writes.is_empty() {
@@ -202,7 +204,7 @@ async fn write_batch(
 struct Write {
     operations: Arc<Vec<Operation>>,
     requirement: HistoryRequirement,
-    /// The end of the retries across leader changes. The write gate has its own timeout.
+    /// The end of the retries across leader changes, unless the disks are slow. The write gate has its own timeout.
     deadline: Instant,
     is_import: bool,
     /// Released before the wait for the write gate.
@@ -242,7 +244,10 @@ async fn commit_write(
             let is_current = requirement.check_run(node, &replica)?.is_ok();
             let expected_leader = replica.get_leader_id().map(u64::from);
             let (position, outcomes): (LogPosition, Vec<Outcome>) = replica
-                .call_leader(|leader| node.links.call(leader, request, node.get_request_timeout()))
+                .call_leader(|leader| {
+                    node.links
+                        .call(leader, request, node.get_request_timeout() + MAX_EXTENSION)
+                })
                 .await?;
             // The leader's node may have restarted, and lead another history under another ID.
             (Some(position.leader) == expected_leader)
@@ -250,7 +255,8 @@ async fn commit_write(
                 .ok_or(Unavailability::NoLeader)
         }
     };
-    let (position, outcomes, is_current) = node.retry_until(write.deadline, attempt).await?;
+    let timeout = wait_for_write_timeout(node, write.deadline);
+    let (position, outcomes, is_current) = node.retry_during(timeout, attempt).await?;
     if outcomes.len() != operations.len() {
         return Err(Unavailability::InvalidMessage);
     }

@@ -5,7 +5,8 @@
 #[path = "group/harness.rs"]
 mod harness;
 
-use harness::{Group, create_reports, look_up, save_with_retries};
+use harness::{Group, create_reports, look_up, save_with_retries, wait_until};
+use nilhaven_store::Store;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -36,6 +37,12 @@ async fn failed_disk_write_is_never_acknowledged_and_the_group_recovers() {
     {
         saved_count += BATCH_SIZE;
     }
+    let has_storage_error =
+        |(_, store): (usize, &Store)| store.get_status().storage_error.is_some();
+    wait_until("a status names the failure", || {
+        group.list_running().any(has_storage_error)
+    })
+    .await;
     setrlimit(Resource::Fsize, original_limit).unwrap();
     assert!(saved_count < 100_000, "no write failed");
 
@@ -45,6 +52,7 @@ async fn failed_disk_write_is_never_acknowledged_and_the_group_recovers() {
         create_reports(saved_count..saved_count + 1),
     )
     .await;
+    assert!(!group.list_running().any(has_storage_error));
     group.kill_all();
     group.start_all().await;
     for (node, store) in group.list_running() {

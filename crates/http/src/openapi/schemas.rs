@@ -401,6 +401,7 @@ fn build_status_schemas() -> Value {
         "sweep_position": describe_type("string", "While the scoring service sweeps all identifiers, an opaque value that changes as that advances."),
         "clock_error": describe_type("string", "Why the time is unknown, or the error of the node's clock."),
         "scoring_error": describe_type("string", "Why the scoring service's levels are not updated."),
+        "storage_error": describe_type("string", "Why the node cannot open or compact its files."),
         "history": describe_enum(&nilhaven_api::HistoryState::ALL),
         "history_id": describe_type("string", "Changes only if acknowledged writes may have been lost."),
         "generation_id": describe_type("string", "Changes if restored reports may have been lost."),
@@ -452,7 +453,7 @@ fn build_status_schemas() -> Value {
     json!({
         "Status": describe_object(status, &["staged", "staged_members", "max_report_age_days", "recommended_scorer", "store", "coverage", "import_per_s", "remaining_import_identifiers", "token_proof_key", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
-        "StoreState": describe_object(store, &["sweep_position", "scoring_error", "clock_error", "history", "kept_quarantines"]),
+        "StoreState": describe_object(store, &["sweep_position", "scoring_error", "storage_error", "clock_error", "history", "kept_quarantines"]),
         "Coverage": describe_object(coverage, &[]),
         "StagedMember": describe_object(staged_member, &[]),
         "MemberHealth": describe_object(member, &[]),

@@ -35,8 +35,11 @@ pub fn run_compact(args: CompactArgs) -> anyhow::Result<()> {
         let deadline = Instant::now() + Duration::from_secs(args.wait_s.into());
         let nodes = client.nodes();
         let waits = nodes.iter().map(async |node| {
-            let result = timeout_at(deadline, wait_for_compaction(node, receipt.log_index)).await;
-            result.is_err().then(|| node.url().to_string())
+            let mut cause = None;
+            let wait = wait_for_compaction(node, receipt.log_index, &mut cause);
+            timeout_at(deadline, wait).await.err()?;
+            let suffix = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
+            Some(format!("{}{suffix}", node.url()))
         });
         let unfinished: Vec<_> = join_all(waits).await.into_iter().flatten().collect();
         ensure!(
@@ -55,17 +58,18 @@ pub fn run_compact(args: CompactArgs) -> anyhow::Result<()> {
     })
 }
 
-async fn wait_for_compaction(node: &NodeClient, log_index: u64) {
-    let mut has_printed_error = false;
+/// Prints each new cause of a delay, and leaves the current one in `cause`.
+async fn wait_for_compaction(node: &NodeClient, log_index: u64, cause: &mut Option<String>) {
     loop {
-        match node.get_status().await.map(|status| status.node.store) {
+        let new_cause = match node.get_status().await.map(|status| status.node.store) {
             Ok(Some(store)) if store.compacted_index >= log_index => return,
-            Err(error) if !has_printed_error => {
-                eprintln!("waiting for {}: {error}", node.url());
-                has_printed_error = true;
-            }
-            _ => {}
+            Ok(store) => store.and_then(|store| store.storage_error),
+            Err(error) => Some(error.to_string()),
+        };
+        if let Some(text) = new_cause.as_ref().filter(|_| new_cause != *cause) {
+            eprintln!("waiting for {}: {text}", node.url());
         }
+        *cause = new_cause;
         sleep(POLL_INTERVAL).await;
     }
 }

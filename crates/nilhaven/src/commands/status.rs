@@ -236,6 +236,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
             .clone()
             .into_iter()
             .chain((store.unscored_count > 0).then_some(pending))
+            .chain(store.storage_error.clone())
             .chain(store.clock_error.clone())
             .chain(store.report_age_pending.then(|| "a change of max_report_age_days has not reached all reports; unless the manifest has allows_former_report_age, verdicts omit this member until it has".to_owned()))
             .chain(store.restore_unfinished.then(|| super::accept_loss::UNFINISHED_RESTORE_MESSAGE.to_owned()))

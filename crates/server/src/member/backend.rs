@@ -85,6 +85,7 @@ impl Node {
             failing_count: status.failing_count,
             sweep_position: (status.sweep_position).map(|hash| format!("{hash:016x}")),
             scoring_error: status.scoring_error,
+            storage_error: status.storage_error,
             kept_quarantines: (self.store.list_kept_quarantines().iter())
                 .map(|path| path.display().to_string())
                 .collect(),

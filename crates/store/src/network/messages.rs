@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::Unavailability;
 use crate::raft_types::{LogId, LogPosition, Operation, RaftId, Types, Vote};
+use crate::recovery::generation_record::PreparedGeneration;
 use crate::storage::snapshot::{Cursor, SnapshotOffer};
 use crate::storage::write_copies::WriteCopy;
 
@@ -72,9 +73,12 @@ pub(crate) enum Request {
     Probe,
     /// Stops Raft on the receiver. The response is a `FrozenReport`.
     Freeze,
-    /// Makes a frozen node sync `generation`.
-    Prepare { raft_id: RaftId, generation: u32 },
-    /// Ends the freeze. `founder` starts the prepared generation, and the others join it.
+    /// Makes a frozen node sync the generation as its vote, and the first voters.
+    Prepare {
+        raft_id: RaftId,
+        prepared: PreparedGeneration,
+    },
+    /// Ends the freeze. `founder` starts the prepared generation. The response comes once Raft runs.
     Resume { raft_id: RaftId, founder: RaftId },
     /// The response is the `ScorerSettings` in the receiver's configuration.
     GetScorer,
@@ -103,6 +107,14 @@ pub(crate) enum Request {
     ReplayCopies,
     /// The response is whether the receiver has applied this entry.
     HasApplied(LogId),
+    /// Makes a frozen node sync the number `generation`. The response lists those of `log_ids` that its log has.
+    Reserve {
+        raft_id: RaftId,
+        generation: u32,
+        log_ids: Vec<LogId>,
+    },
+    /// The response is the `Duration` of the receiver's recent slow sync, or else zero.
+    SyncDuration,
 }
 
 #[derive(Serialize, Deserialize)]

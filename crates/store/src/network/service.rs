@@ -19,6 +19,7 @@ use crate::replica::Replica;
 use crate::rescoring::instance::call_instance;
 use crate::supervisor::Control;
 use crate::write_copies::{keep_copy, remove_copies};
+use crate::write_timeout::get_sync_duration;
 
 const MAX_CONCURRENT_REQUESTS: usize = 1024;
 
@@ -110,14 +111,25 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         Request::HasApplied(log_id) => {
             encode_reply(node.get_replica()?.has_applied_entry(log_id).await)
         }
+        Request::SyncDuration => encode_reply(get_sync_duration(node)),
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
-        Request::Prepare {
+        Request::Reserve {
             raft_id,
             generation,
+            log_ids,
         } => encode_reply(
-            node.send_control(|done| Control::Prepare {
+            node.send_control(|done| Control::Reserve {
                 raft_id,
                 generation,
+                log_ids,
+                done,
+            })
+            .await,
+        ),
+        Request::Prepare { raft_id, prepared } => encode_reply(
+            node.send_control(|done| Control::Prepare {
+                raft_id,
+                prepared,
                 done,
             })
             .await,

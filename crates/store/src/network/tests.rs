@@ -17,6 +17,7 @@ use crate::raft_types::{
     Vote, create_log_id,
 };
 use crate::recovery::admission::JoinOutcome;
+use crate::recovery::generation_record::{GenerationRecord, PreparedGeneration};
 use crate::recovery::rules::{Attestation, FrozenReport, LogReport, NodeReport};
 use crate::report::{RetractOutcome, SaveOutcome};
 use crate::storage::audit::{AuditRecord, AuditRequest};
@@ -108,6 +109,10 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
             operations: Arc::new(vec![Operation::Compact]),
         }),
     ];
+    let prepared = PreparedGeneration {
+        generation: 4,
+        voters: [raft_id].into(),
+    };
     let requests = raft_messages
         .into_iter()
         .map(|message| Request::Raft {
@@ -137,7 +142,7 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
             Request::Freeze,
             Request::Prepare {
                 raft_id,
-                generation: 4,
+                prepared: prepared.clone(),
             },
             Request::Resume {
                 raft_id,
@@ -145,10 +150,20 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
             },
             Request::ReplayCopies,
             Request::HasApplied(log_id),
+            Request::Reserve {
+                raft_id,
+                generation: 4,
+                log_ids: vec![log_id],
+            },
+            Request::SyncDuration,
         ]);
     let log = LogReport {
         node: 2,
         generation: 3,
+        record: GenerationRecord {
+            reserved_generation: 4,
+            prepared: vec![prepared],
+        },
         last_log_id: Some(log_id),
         voter_sets: vec![[raft_id].into()],
         attestation: Some(Attestation::Marker {

@@ -9,12 +9,13 @@ use nilhaven_attestation::{AttestationError, RecoveryWait};
 
 use tokio::time::Instant;
 
+use super::generation_record::PreparedGeneration;
 use super::rules::{self, FrozenReport, GenerationPlan, LogReport, NodeReport};
 use crate::error::Unavailability;
 use crate::lease::LEASE_DURATION;
 use crate::network::messages::Request;
 use crate::node::Node;
-use crate::raft_types::{Membership, RaftId};
+use crate::raft_types::{LogId, Membership, RaftId};
 use crate::replica::Replica;
 use crate::storage::Storage;
 use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
@@ -51,9 +52,13 @@ pub(crate) fn create_log_report(
     let last_log_id = storage.log.get_last_log_id();
     let vote_term = storage.log.get_vote().map(|vote| vote.leader_id.term);
     let term = vote_term.max(last_log_id.map(|log_id| log_id.leader_id.term));
+    let generation = rules::get_generation(term.unwrap_or(0));
+    let log_term = last_log_id.map_or(0, |log_id| log_id.leader_id.term);
     LogReport {
         node: node.number,
-        generation: rules::get_generation(term.unwrap_or(0)),
+        generation,
+        record: (storage.log.get_generation_record())
+            .normalize(generation, rules::get_generation(log_term)),
         last_log_id,
         voter_sets: membership.get_joint_config().clone(),
         attestation: node.directory.attestor.get_attestation(),
@@ -87,7 +92,7 @@ pub(crate) async fn create_node_report(
 }
 
 /// Runs on every node, and acts first on the lowest-numbered participant. If two act at once, the later
-/// freeze of a node that they share makes the other attempt fail, and the next may need every node.
+/// freeze of a node that they share makes the other attempt fail.
 pub(crate) async fn run_coordinator(node: &Node) {
     let mut takeover = None;
     loop {
@@ -124,13 +129,8 @@ async fn restart_run(node: &Node) -> Result<(), Unavailability> {
         .call(node.number, Request::Freeze, STEP_TIMEOUT)
         .await?;
     let founder = RaftId::default();
-    node.links
-        .call(
-            node.number,
-            Request::Resume { raft_id, founder },
-            STEP_TIMEOUT,
-        )
-        .await
+    let request = Request::Resume { raft_id, founder };
+    node.links.call(node.number, request, STEP_TIMEOUT).await
 }
 
 fn publish_wait(node: &Node, local: &NodeReport, logs: &[&LogReport]) {
@@ -289,41 +289,68 @@ async fn freeze_nodes(
     extend_freezes_during(node, participants.iter().copied(), freezes).await
 }
 
-/// Prepares and founds the generation. If a node fails to prepare it, the others discard it, because
-/// their next recovery would otherwise need every node.
 async fn execute_plan(
     node: &Node,
     frozen: &[FrozenReport],
     plan: GenerationPlan,
 ) -> Result<(), Unavailability> {
-    let GenerationPlan {
-        generation,
-        founder,
-    } = plan;
-    let prepares = try_join_all(frozen.iter().map(|&FrozenReport { raft_id, .. }| {
-        let request = Request::Prepare {
-            raft_id,
-            generation,
-        };
-        (node.links).call::<()>(raft_id.get_node(), request, STEP_TIMEOUT)
-    }));
-    let participants = Vec::from_iter(frozen.iter().map(|report| report.log.node));
-    let result = extend_freezes_during(node, participants, prepares).await;
-    let (founder, timeout) = match result {
-        Ok(_) => (founder, FREEZE_TIMEOUT),
-        Err(_) => (RaftId::default(), PROBE_TIMEOUT),
+    let result = async {
+        let prepared = reserve_generation(node, frozen, plan).await?;
+        prepare_generation(node, frozen, prepared).await
     };
+    let participants = Vec::from_iter(frozen.iter().map(|report| report.log.node));
+    let result = extend_freezes_during(node, participants, result).await;
+    let founder = result.map_or(RaftId::default(), |()| plan.founder);
     // A node that misses this step ends its freeze after a timeout, and joins like any other.
-    join_all(frozen.iter().map(|&FrozenReport { raft_id, .. }| {
+    let resume = |raft_id: RaftId, timeout| {
         let request = Request::Resume { raft_id, founder };
         node.links.call::<()>(raft_id.get_node(), request, timeout)
-    }))
-    .await;
-    result.map(drop)
+    };
+    // The founder comes last, because it asks the others for their votes at once.
+    let followers = frozen.iter().filter(|report| report.raft_id != founder);
+    join_all(followers.map(|report| resume(report.raft_id, PROBE_TIMEOUT))).await;
+    result?;
+    let _ = resume(founder, FREEZE_TIMEOUT).await;
+    Ok(())
+}
+
+async fn reserve_generation(
+    node: &Node,
+    frozen: &[FrozenReport],
+    GenerationPlan {
+        generation,
+        founder,
+    }: GenerationPlan,
+) -> Result<PreparedGeneration, Unavailability> {
+    let reservations = frozen.iter().map(|&FrozenReport { raft_id, .. }| {
+        let log_ids = frozen.iter().filter_map(|report| report.log.last_log_id);
+        let request = Request::Reserve {
+            raft_id,
+            generation,
+            log_ids: log_ids.filter(|_| raft_id == founder).collect(),
+        };
+        (node.links).call::<Vec<LogId>>(raft_id.get_node(), request, STEP_TIMEOUT)
+    });
+    let founder_log_ids = try_join_all(reservations).await?.concat();
+    let voters = rules::select_first_voters(frozen, founder, &founder_log_ids);
+    Ok(PreparedGeneration { generation, voters })
+}
+
+async fn prepare_generation(
+    node: &Node,
+    frozen: &[FrozenReport],
+    prepared: PreparedGeneration,
+) -> Result<(), Unavailability> {
+    let preparations = frozen.iter().map(|&FrozenReport { raft_id, .. }| {
+        let prepared = prepared.clone();
+        let request = Request::Prepare { raft_id, prepared };
+        (node.links).call::<()>(raft_id.get_node(), request, STEP_TIMEOUT)
+    });
+    try_join_all(preparations).await.map(drop)
 }
 
 /// Keeps `participants` frozen while `step` waits for the slowest. Any step restarts a frozen node's
-/// timeout, including one that it refuses, in every release.
+/// timeout, including one that it refuses.
 async fn extend_freezes_during<T>(
     node: &Node,
     participants: impl IntoIterator<Item = u8>,
@@ -332,9 +359,9 @@ async fn extend_freezes_during<T>(
     let extend_freeze = |peer| async move {
         loop {
             tokio::time::sleep(FREEZE_EXTENSION_INTERVAL).await;
-            let request = Request::Prepare {
+            let request = Request::Resume {
                 raft_id: RaftId::default(),
-                generation: 0,
+                founder: RaftId::default(),
             };
             // The refusal comes only with the next step.
             let _ = (node.links)

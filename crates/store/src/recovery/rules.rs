@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::generation_record::GenerationRecord;
 use crate::raft_types::{LogId, RaftId};
 
 /// Machines that must hold a write before it is acknowledged.
@@ -86,6 +87,8 @@ pub(crate) struct LogReport {
     /// Its latest voter sets: two during a joint change.
     pub voter_sets: Vec<BTreeSet<RaftId>>,
     pub attestation: Option<Attestation>,
+    /// It is normalized.
+    pub record: GenerationRecord,
 }
 
 impl LogReport {
@@ -170,19 +173,33 @@ fn find_highest_attested_log<'a>(logs: &[&'a LogReport]) -> Option<&'a LogReport
     attested.max_by_key(|log| log.last_log_id)
 }
 
+/// Returns the voter sets of the highest attested log, and the first voters of each later generation
+/// that a missing node may have founded.
+fn list_latest_voter_sets<'a>(logs: &[&'a LogReport]) -> Vec<&'a BTreeSet<RaftId>> {
+    let Some(highest) = find_highest_attested_log(logs) else {
+        return Vec::new();
+    };
+    let prepared = logs.iter().flat_map(|log| &log.record.prepared);
+    let later = prepared.filter(|prepared| prepared.generation > highest.get_log_generation());
+    (highest.voter_sets.iter())
+        .chain(later.map(|prepared| &prepared.voters))
+        .collect()
+}
+
 /// Returns the nodes that hold everything that they have synced as voters. A marker shows that only
-/// if the node's voter in the highest log ran on the marker's disk.
+/// if the node is a voter in the highest log, and its latest voters ran on the marker's disk. Being a
+/// first voter of a prepared generation does not suffice, because that takes no catching up.
 pub(crate) fn list_attested_nodes(logs: &[&LogReport]) -> BTreeSet<u8> {
-    let voter_sets = find_highest_attested_log(logs).map_or(&[][..], |log| &log.voter_sets);
+    let voter_sets = list_latest_voter_sets(logs);
+    let logged_sets = find_highest_attested_log(logs).map_or(&[][..], |log| &log.voter_sets);
     let is_attested = |log: &LogReport| match &log.attestation {
         None => false,
         Some(Attestation::Operator) => true,
         Some(Attestation::Marker { runs }) => {
-            let voters = voter_sets.iter().flatten();
-            let mut own_voters = voters
-                .filter(|voter| voter.get_node() == log.node)
-                .peekable();
-            own_voters.peek().is_some() && own_voters.all(|voter| runs.contains(voter))
+            let is_own = |voter: &&RaftId| voter.get_node() == log.node;
+            let mut own_voters = voter_sets.iter().copied().flatten().filter(is_own);
+            logged_sets.iter().flatten().any(|voter| is_own(&voter))
+                && own_voters.all(|voter| runs.contains(voter))
         }
     };
     logs.iter()
@@ -202,36 +219,51 @@ pub(crate) fn select_participants(
     }
     let (attested, highest) = (list_attested_nodes(logs), find_highest_attested_log(logs)?);
     let other_count = group.difference(&attested).count();
-    // The founder of a generation that has no entry here may be a missing node, and its only voter.
-    let is_latest_generation = logs
-        .iter()
-        .all(|log| log.generation <= highest.get_log_generation());
+    // An unattested log of a later generation has voter sets that are not examined below.
+    let is_latest_generation =
+        (logs.iter()).all(|log| log.get_log_generation() <= highest.get_log_generation());
     // Voter sets only gain nodes, so this also holds for those that the highest log lacks.
-    let blocks_every_quorum = highest.voter_sets.iter().all(|voters| {
+    let blocks_every_quorum = list_latest_voter_sets(logs).iter().all(|voters| {
         voters
             .iter()
             .filter(|voter| attested.contains(&voter.get_node()))
             .count()
             >= other_count
     });
-    select_generation(highest.generation, attested.len(), group.len())?;
+    let attested_logs = logs.iter().filter(|log| attested.contains(&log.node));
+    select_generation(&Vec::from_iter(attested_logs.copied()), group.len())?;
     (other_count * 2 < group.len() && is_latest_generation && blocks_every_quorum)
         .then_some(attested)
 }
 
-/// Returns the number of the generation after `highest`. Two participants can both lose theirs, so
-/// it stays below the next one that the remaining node would lead to.
-pub(super) fn select_generation(
-    highest: u32,
-    participant_count: usize,
-    group_size: usize,
-) -> Option<u32> {
-    let next = highest.checked_add(1)?;
-    if participant_count >= get_required_copy_count(group_size) {
-        next.checked_next_multiple_of(DURABLE_GENERATION_STEP)
+/// Returns the number of the generation that the owners of `logs` start. Two participants can both lose
+/// theirs, so it stays below the next one that the remaining node would lead to. That node has reserved
+/// each multiple of the step that any node has prepared, but perhaps none that was only reserved.
+pub(super) fn select_generation(logs: &[&LogReport], group_size: usize) -> Option<u32> {
+    let highest = logs.iter().map(|log| log.generation).max()?;
+    if logs.len() >= get_required_copy_count(group_size) {
+        let reserved = logs.iter().map(|log| log.record.reserved_generation);
+        (reserved.fold(highest, u32::max).checked_add(1)?)
+            .checked_next_multiple_of(DURABLE_GENERATION_STEP)
     } else {
-        Some(next).filter(|next| !next.is_multiple_of(DURABLE_GENERATION_STEP))
+        (highest.checked_add(1)).filter(|next| !next.is_multiple_of(DURABLE_GENERATION_STEP))
     }
+}
+
+/// Returns the first voters of a generation: `founder`, and each node whose last entry is among
+/// `founder_log_ids`. Such a node loses no entry by following the founder, and needs no snapshot.
+pub(crate) fn select_first_voters(
+    reports: &[FrozenReport],
+    founder: RaftId,
+    founder_log_ids: &[LogId],
+) -> BTreeSet<RaftId> {
+    let has_prefix = |report: &&FrozenReport| {
+        (report.log.last_log_id).is_some_and(|log_id| founder_log_ids.contains(&log_id))
+    };
+    let followers = reports.iter().filter(has_prefix);
+    (followers.map(|report| report.raft_id))
+        .chain([founder])
+        .collect()
 }
 
 /// Returns the next run of the node with the highest log.
@@ -249,9 +281,8 @@ pub(crate) fn plan_generation(
 ) -> Option<GenerationPlan> {
     let logs = Vec::from_iter(reports.iter().map(|report| &report.log));
     select_participants(group, &logs).filter(|participants| participants.len() == logs.len())?;
-    let highest = logs.iter().map(|log| log.generation).max()?;
     Some(GenerationPlan {
-        generation: select_generation(highest, logs.len(), group.len())?,
+        generation: select_generation(&logs, group.len())?,
         founder: select_founder(reports.iter())?,
     })
 }
@@ -260,6 +291,7 @@ pub(crate) fn plan_generation(
 mod tests {
     use super::*;
     use crate::raft_types::create_log_id;
+    use crate::recovery::generation_record::PreparedGeneration;
 
     /// In `disks`, `g` is good, `d` damaged and `e` empty. The good logs have `voter_count` voters.
     fn create_reports(disks: &str, voter_count: u8) -> Vec<NodeReport> {
@@ -273,6 +305,7 @@ mod tests {
                 last_log_id: (disk == 'g').then(|| create_log_id(1, RaftId::new(1, 0), 9)),
                 voter_sets: Vec::from_iter((disk == 'g').then(|| voters.clone())),
                 attestation: None,
+                record: GenerationRecord::default(),
             },
             is_leader: false,
             leaderless_ms: 0,
@@ -282,16 +315,69 @@ mod tests {
         (0..).zip(disks.chars()).map(create_report).collect()
     }
 
-    /// A known limit. The logs do not show whether the missing node founded that generation, and leads it alone.
-    #[test]
-    #[should_panic(expected = "every node is needed")]
-    fn known_issue_attested_majority_recovers_after_a_generation_was_only_prepared() {
+    /// Returns the participants if nodes 0 and 1 of three are attested, and have prepared a generation with `voters`.
+    fn select_after_preparation(voters: &[u8]) -> Option<BTreeSet<u8>> {
         let mut reports = create_reports("gg", 3);
-        for report in &mut reports {
-            (report.log.generation, report.log.attestation) = (256, Some(Attestation::Operator));
+        for NodeReport { log, .. } in &mut reports {
+            (log.generation, log.attestation) = (256, Some(Attestation::Operator));
+            log.record.prepare_generation(PreparedGeneration {
+                generation: 256,
+                voters: voters.iter().map(|&node| RaftId::new(3, node)).collect(),
+            });
         }
         let logs = Vec::from_iter(reports.iter().map(|report| &report.log));
-        select_participants(&BTreeSet::from([0, 1, 2]), &logs).expect("every node is needed");
+        select_participants(&BTreeSet::from([0, 1, 2]), &logs)
+    }
+
+    #[test]
+    fn attested_majority_recovers_after_a_generation_was_only_prepared() {
+        for voters in [&[0, 1, 2][..], &[1, 2], &[0]] {
+            assert_eq!(select_after_preparation(voters), Some([0, 1].into()));
+        }
+    }
+
+    #[test]
+    fn attested_majority_waits_for_a_node_that_may_lead_alone() {
+        assert_eq!(select_after_preparation(&[2]), None);
+        assert_eq!(select_after_preparation(&[]), None);
+    }
+
+    /// Node 1 has returned to an earlier machine, and may have committed entries with node 2 on another.
+    #[test]
+    fn prepared_generation_does_not_attest_a_node_that_the_highest_log_lacks() {
+        let mut reports = create_reports("gg", 1);
+        let first_voters = BTreeSet::from([RaftId::new(3, 0), RaftId::new(3, 1)]);
+        for NodeReport { log, .. } in &mut reports {
+            let runs = vec![RaftId::new(1, log.node), RaftId::new(3, log.node)];
+            (log.generation, log.attestation) = (256, Some(Attestation::Marker { runs }));
+            log.record.prepare_generation(PreparedGeneration {
+                generation: 256,
+                voters: first_voters.clone(),
+            });
+        }
+        let logs = Vec::from_iter(reports.iter().map(|report| &report.log));
+        assert_eq!(list_attested_nodes(&logs), [0].into());
+    }
+
+    /// Node 2 has failed between the two steps. If the others then lose their disks, an old copy of one
+    /// must not outrank the generation that node 2 leads to.
+    #[test]
+    fn reserved_generation_keeps_the_next_one_above_those_of_a_majority() {
+        let mut logs = Vec::from_iter(
+            create_reports("ggg", 3)
+                .into_iter()
+                .map(|report| report.log),
+        );
+        for log in &mut logs {
+            log.generation = 256;
+            log.record.reserve_generation(512);
+        }
+        assert_eq!(select_generation(&[&logs[0], &logs[1]], 3), Some(257));
+        logs[0].generation = 512;
+        assert_eq!(select_generation(&[&logs[0], &logs[1]], 3), Some(513));
+        let empty = create_reports("ee", 3);
+        let after_loss = [&empty[0].log, &empty[1].log, &logs[2]];
+        assert_eq!(select_generation(&after_loss, 3), Some(768));
     }
 
     #[test]

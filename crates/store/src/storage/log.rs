@@ -23,6 +23,7 @@ use super::log_database::{LogDatabase, LogSummary, LogWrite};
 use crate::codec::{create_corruption_error, encode};
 use crate::raft_types::{Entry, LogId, Types, Vote};
 use crate::recovery::attestation::Attestor;
+use crate::recovery::generation_record::GenerationRecord;
 
 /// Entries after the first are added to a replication request only up to this size.
 const MAX_REPLICATION_BYTES: u64 = 1 << 20;
@@ -103,6 +104,27 @@ impl LogStore {
 
     pub(crate) fn get_vote(&self) -> Option<Vote> {
         self.cache.lock().summary.vote
+    }
+
+    pub(crate) fn get_generation_record(&self) -> GenerationRecord {
+        self.cache.lock().summary.generations.clone()
+    }
+
+    /// Writes `record` and `vote` atomically.
+    pub(crate) async fn save_generation_record(
+        &self,
+        record: GenerationRecord,
+        vote: Vote,
+    ) -> io::Result<()> {
+        let writes = vec![
+            LogWrite::SetGenerations(record.clone()),
+            LogWrite::SetVote(vote),
+        ];
+        self.write(writes).await?;
+        self.attestor.record_vote(vote)?;
+        let summary = &mut self.cache.lock().summary;
+        (summary.generations, summary.vote) = (record, Some(vote));
+        Ok(())
     }
 
     /// The value is `None` during a sync of the vote, and then the duration of that sync.

@@ -15,11 +15,13 @@ use super::engine::convert_error;
 use super::rewritable::{DatabaseVersion, RewritableDatabase, list_versions};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Entry, LogId, Vote};
+use crate::recovery::generation_record::GenerationRecord;
 
 pub(super) const LOG_KEYSPACES: &[&str] = &["log"];
 /// The index of the only keyspace.
 const LOG: usize = 0;
 const VOTE_KEY: &[u8] = b"v";
+const GENERATIONS_KEY: &[u8] = b"g";
 const PURGED_KEY: &[u8] = b"p";
 /// Entries are read back only for a follower that is behind, and then only once.
 const CACHE_BYTES: u64 = 1 << 20;
@@ -29,6 +31,7 @@ pub(super) enum LogWrite {
     Append { index: u64, encoded_entry: Vec<u8> },
     Delete(Range<u64>),
     SetVote(Vote),
+    SetGenerations(GenerationRecord),
     SetPurged(LogId),
 }
 
@@ -36,6 +39,7 @@ pub(super) enum LogWrite {
 #[derive(Default)]
 pub(super) struct LogSummary {
     pub vote: Option<Vote>,
+    pub generations: GenerationRecord,
     pub purged: Option<LogId>,
     pub last: Option<LogId>,
     /// Encoded size of each entry, ending with `last`.
@@ -90,6 +94,7 @@ impl LogDatabase {
             .map(|entry| entry.log_id);
         Ok(LogSummary {
             vote: self.read_value(VOTE_KEY)?,
+            generations: self.read_value(GENERATIONS_KEY)?.unwrap_or_default(),
             purged,
             last: last.or(purged),
             entry_sizes,
@@ -146,6 +151,9 @@ impl LogDatabase {
                     }
                     LogWrite::SetVote(vote) => {
                         rows.push((LOG, VOTE_KEY.into(), Some(encode(&vote).into())));
+                    }
+                    LogWrite::SetGenerations(record) => {
+                        rows.push((LOG, GENERATIONS_KEY.into(), Some(encode(&record).into())));
                     }
                     LogWrite::SetPurged(log_id) => {
                         rows.push((LOG, PURGED_KEY.into(), Some(encode(&log_id).into())));

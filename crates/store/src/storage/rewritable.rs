@@ -343,8 +343,7 @@ fn check_rewrite(path: &Path, is_cancelled: &dyn Fn() -> bool) -> io::Result<()>
     if is_cancelled() {
         return Err(io::ErrorKind::Interrupted.into());
     }
-    let statistics = rustix::fs::statvfs(path)?;
-    if statistics.f_bavail.saturating_mul(statistics.f_frsize) < MIN_FREE_BYTES {
+    if read_free_bytes(path)? < MIN_FREE_BYTES {
         let cause = format!(
             "the copy at {} would leave less than {MIN_FREE_BYTES} bytes free",
             path.display()
@@ -353,6 +352,19 @@ fn check_rewrite(path: &Path, is_cancelled: &dyn Fn() -> bool) -> io::Result<()>
     }
     Ok(())
 }
+
+fn read_free_bytes(path: &Path) -> io::Result<u64> {
+    #[cfg(test)]
+    if (path.ancestors()).any(|directory| directory.join(FULL_DISK_FILE).exists()) {
+        return Ok(0);
+    }
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
+/// In tests, a directory with this file has no free space for a rewrite.
+#[cfg(test)]
+pub(super) const FULL_DISK_FILE: &str = "FULL_DISK";
 
 #[cfg(test)]
 mod tests {

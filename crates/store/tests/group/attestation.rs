@@ -94,7 +94,7 @@ async fn replacement_votes_again_after_the_replaced_machine_has_run() {
     wait_until("the replacement votes again", || replacement.is_ready()).await;
 }
 
-/// Two coordinators that act at once can leave a prepared generation, which needs every node.
+/// Two coordinators that act at once make each other's attempt fail.
 #[tokio::test]
 async fn takeover_waits_from_when_a_recovery_becomes_possible() {
     let mut group = Group::start(5).await;

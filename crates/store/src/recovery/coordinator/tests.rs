@@ -43,6 +43,59 @@ async fn majority_recovers_after_a_node_fails_between_freeze_and_prepare() {
     group.wait_for_report_count(0, 1).await;
 }
 
+/// Takes the steps up to the preparation, with node 2 as the coordinator and the founder.
+async fn prepare_with_node_2_as_founder(group: &Group) -> Vec<FrozenReport> {
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    let node = get_node(group, 2);
+    let mut frozen = freeze_nodes(node, &node.group).await.unwrap();
+    // Only the highest log may found a generation.
+    while frozen
+        .iter()
+        .any(|report| report.log.last_log_id > frozen[2].log.last_log_id)
+    {
+        let plan = rules::plan_generation(&node.group, &frozen).unwrap();
+        execute_plan(node, &frozen, plan).await.unwrap();
+        group.wait_until_ready().await;
+        frozen = freeze_nodes(node, &node.group).await.unwrap();
+    }
+    let plan = GenerationPlan {
+        founder: frozen[2].raft_id,
+        ..rules::plan_generation(&node.group, &frozen).unwrap()
+    };
+    let prepared = reserve_generation(node, &frozen, plan).await.unwrap();
+    prepare_generation(node, &frozen, prepared).await.unwrap();
+    frozen
+}
+
+#[tokio::test]
+async fn majority_recovers_without_the_founder_of_a_prepared_generation() {
+    let mut group = Group::start(3).await;
+    let founder = prepare_with_node_2_as_founder(&group).await[2].raft_id;
+    let request = Request::Resume {
+        raft_id: founder,
+        founder,
+    };
+    let resumption = get_node(&group, 2)
+        .links
+        .call::<()>(2, request, STEP_TIMEOUT);
+    resumption.await.unwrap();
+    (0..3).for_each(|number| group.kill_node(number));
+
+    (0..2).for_each(|number| group.start_node(number));
+    group.wait_until_ready().await;
+    group.wait_for_report_count(0, 1).await;
+
+    group.start_node(2);
+    group.wait_until_ready().await;
+    save_with_retries(group.get_store(2), create_reports(1..2)).await;
+    group.wait_for_report_count(1, 1).await;
+    let quarantine = get_node(&group, 2)
+        .directory
+        .get_log_path()
+        .with_file_name("quarantine");
+    assert!(!quarantine.exists(), "the founder's intact disk diverged");
+}
+
 #[tokio::test]
 async fn run_that_is_admitted_during_its_probes_is_not_restarted() {
     let mut group = Group::start(3).await;

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use crate::raft_types::{LogId, RaftId};
+use crate::recovery::generation_record::GenerationRecord;
 
 /// What protects the acknowledged entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +48,12 @@ enum Mutation {
     AttestBadDisk,
     /// A marker counts although the node's voter ran on another machine.
     TrustAnyMarker,
-    /// A majority recovers although it has prepared a generation that its logs lack.
+    /// A majority recovers whatever the voters of a generation that it has only prepared.
     IgnorePreparedGeneration,
+    /// A node forgets the voters of a prepared generation when it prepares the next.
+    ForgetEarlierPreparation,
+    /// Every participant is a first voter, whatever its log.
+    FoundWithAnyLog,
     /// A majority recovers although the missing nodes may be a quorum.
     IgnoreVoterSets,
     /// A generation of two nodes is numbered like any other.
@@ -74,6 +79,7 @@ struct Entry {
 struct Disk {
     /// Term and candidate, ordered as `openraft` orders them.
     vote: (u64, RaftId),
+    generations: GenerationRecord,
     log: Vec<Entry>,
     applied: Vec<LogId>,
 }
@@ -134,6 +140,7 @@ fn check_schedules(protection: Protection) {
         totals.acknowledgements += coverage.acknowledgements;
         totals.generations += coverage.generations;
         totals.partial_generations += coverage.partial_generations;
+        totals.interrupted_generations += coverage.interrupted_generations;
         totals.bad_disks += coverage.bad_disks;
         totals.leases += coverage.leases;
     }
@@ -144,7 +151,9 @@ fn check_schedules(protection: Protection) {
         .min(totals.bad_disks)
         .min(totals.leases);
     assert!(
-        least_count > 2 * count_schedules() && totals.partial_generations > count_schedules() / 2,
+        least_count > 2 * count_schedules()
+            && totals.partial_generations > count_schedules() / 2
+            && totals.interrupted_generations > count_schedules() / 20,
         "the schedules exercise too little: {totals:?}"
     );
 }
@@ -152,7 +161,7 @@ fn check_schedules(protection: Protection) {
 #[test]
 fn removing_any_rule_breaks_the_property() {
     use Mutation::*;
-    for mutation in [
+    let mutations = [
         ReuseRaftId,
         AcknowledgeAtCommit,
         RecoverFromMajority,
@@ -163,25 +172,34 @@ fn removing_any_rule_breaks_the_property() {
         AttestBadDisk,
         TrustAnyMarker,
         IgnorePreparedGeneration,
+        ForgetEarlierPreparation,
+        FoundWithAnyLog,
         IgnoreVoterSets,
         NumberConsecutively,
         SkipWitness,
-    ] {
-        // The witness would hide the other mutations.
-        let protection = match mutation {
-            SkipWitness => Protection::RulesAndWitness,
-            _ => Protection::Rules,
-        };
-        let violation = (0..200_000).find_map(|seed| {
-            Some((
-                seed,
-                schedule::run_schedule(seed, protection, Some(mutation)).err()?,
-            ))
-        });
-        println!("{mutation:?}: {violation:?}");
-        assert!(
-            violation.is_some(),
-            "no schedule needs the rule that {mutation:?} removes"
-        );
-    }
+    ];
+    std::thread::scope(|scope| {
+        for mutation in mutations {
+            scope.spawn(move || check_mutation(mutation));
+        }
+    });
+}
+
+fn check_mutation(mutation: Mutation) {
+    // The witness would hide the other mutations.
+    let protection = match mutation {
+        Mutation::SkipWitness => Protection::RulesAndWitness,
+        _ => Protection::Rules,
+    };
+    let violation = (0..200_000).find_map(|seed| {
+        Some((
+            seed,
+            schedule::run_schedule(seed, protection, Some(mutation)).err()?,
+        ))
+    });
+    println!("{mutation:?}: {violation:?}");
+    assert!(
+        violation.is_some(),
+        "no schedule needs the rule that {mutation:?} removes"
+    );
 }

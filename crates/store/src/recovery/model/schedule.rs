@@ -1,6 +1,6 @@
 //! Random schedules of faults, Raft steps and recovery steps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::{Config, Disk, Machine, Mutation, Protection, Role};
 use crate::raft_types::{LogId, RaftId};
+use crate::recovery::generation_record::PreparedGeneration;
 use crate::recovery::rules::{
     self, Attestation, FrozenReport, GenerationPlan, LogReport, NodeReport,
 };
@@ -22,6 +23,8 @@ pub(super) struct Coverage {
     pub generations: u64,
     /// Generations that started without some node.
     pub partial_generations: u64,
+    /// Those of them that follow a generation which their participants had only prepared.
+    pub interrupted_generations: u64,
     pub bad_disks: u64,
     pub leases: u64,
 }
@@ -33,9 +36,11 @@ struct Attempt {
     missing: BTreeSet<usize>,
     frozen: Vec<FrozenReport>,
     plan: Option<GenerationPlan>,
-    /// The nodes that have prepared the generation, each with its previous vote.
-    prepared: BTreeMap<usize, (u64, RaftId)>,
-    /// Whether the coordinator has given up, because a node did not prepare.
+    reserved: BTreeSet<usize>,
+    /// It is set when the founder reserves the generation.
+    first_voters: BTreeSet<RaftId>,
+    prepared: BTreeSet<usize>,
+    /// Whether the coordinator has given up, because a node did not reserve or prepare.
     is_aborted: bool,
     resumed: BTreeSet<usize>,
 }
@@ -44,6 +49,10 @@ struct World {
     rng: Xoshiro256PlusPlus,
     protection: Protection,
     mutation: Option<Mutation>,
+    /// The probability that a founder's log no longer has the others' last entries.
+    purge_probability: f64,
+    /// The probability that a node crashes instead of preparing or resuming.
+    interruption_probability: f64,
     machines: Vec<Machine>,
     attempts: Vec<Attempt>,
     acknowledged: BTreeSet<LogId>,
@@ -63,6 +72,8 @@ pub(super) fn run_schedule(
         rng: Xoshiro256PlusPlus::seed_from_u64(seed),
         protection,
         mutation,
+        purge_probability: [0.1, 0.5, 1.0][seed as usize % 3],
+        interruption_probability: [0.0, 0.0, 0.05, 0.1, 0.1][seed as usize % 5],
         machines: vec![Machine::default(); size],
         attempts: Vec::new(),
         acknowledged: BTreeSet::new(),
@@ -427,6 +438,13 @@ impl World {
         let mut attempt = std::mem::take(&mut self.attempts[position]);
         match attempt.plan {
             None => self.freeze_node(&mut attempt, node),
+            Some(_)
+                if attempt.reserved.len() == attempt.frozen.len()
+                    && matches!(self.machines[node].role, Role::Frozen)
+                    && self.rng.random_bool(self.interruption_probability) =>
+            {
+                self.machines[node].role = Role::Down
+            }
             Some(plan) => self.prepare_or_resume_node(&mut attempt, plan, node),
         }
         self.attempts[position] = attempt;
@@ -461,7 +479,7 @@ impl World {
                 Some(Mutation::TrustAnyMarker) if log.attestation.is_some() => {
                     log.attestation = Some(Attestation::Operator)
                 }
-                Some(Mutation::IgnorePreparedGeneration) => log.generation = 0,
+                Some(Mutation::IgnorePreparedGeneration) => log.record.prepared.clear(),
                 Some(Mutation::IgnoreVoterSets) => log.voter_sets.clear(),
                 _ => {}
             }
@@ -470,14 +488,16 @@ impl World {
             group = frozen.iter().map(|report| report.log.node).collect();
         }
         let mut plan = rules::plan_generation(&group, &reports)?;
-        if self.has_mutation(Mutation::IgnorePreparedGeneration) {
-            let highest = frozen.iter().map(|report| report.log.generation).max()?;
-            plan.generation = rules::select_generation(highest, frozen.len(), size)?;
-        }
         if self.has_mutation(Mutation::NumberConsecutively) {
             plan.generation = frozen
                 .iter()
-                .map(|report| report.log.generation + 1)
+                .map(|report| {
+                    report
+                        .log
+                        .generation
+                        .max(report.log.record.reserved_generation)
+                        + 1
+                })
                 .max()?;
         }
         if self.has_mutation(Mutation::ChooseLongestLog) {
@@ -489,10 +509,8 @@ impl World {
     }
 
     fn prepare_or_resume_node(&mut self, attempt: &mut Attempt, plan: GenerationPlan, node: usize) {
-        let (skips_freeze, skips_prepare) = (
-            self.has_mutation(Mutation::SkipFreeze),
-            self.has_mutation(Mutation::SkipPrepare),
-        );
+        let mutation = self.mutation;
+        let skips_freeze = mutation == Some(Mutation::SkipFreeze);
         let machine = &mut self.machines[node];
         let is_frozen = skips_freeze || matches!(machine.role, Role::Frozen);
         if !is_frozen
@@ -505,14 +523,42 @@ impl World {
             return;
         }
         let first_term = rules::get_first_term(plan.generation);
-        let previous_vote = attempt.prepared.get(&node).copied();
-        if let Some(vote) = previous_vote.filter(|_| attempt.is_aborted) {
+        let mut record = create_frozen_report(machine).log.record;
+        if attempt.is_aborted {
             if matches!(machine.role, Role::Frozen) {
-                (machine.disk.vote, machine.role) = (vote, Role::Follower);
+                machine.role = Role::Follower;
+            }
+        } else if attempt.reserved.len() < attempt.frozen.len() {
+            attempt.reserved.insert(node);
+            if mutation != Some(Mutation::SkipPrepare) {
+                machine.disk.generations.reserve_generation(plan.generation);
+            }
+            if machine.raft_id == plan.founder {
+                let mut log_ids = Vec::from_iter(machine.disk.log.iter().map(|entry| entry.log_id));
+                if self.rng.random_bool(self.purge_probability) {
+                    log_ids.clear();
+                }
+                if mutation == Some(Mutation::FoundWithAnyLog) {
+                    log_ids.extend(
+                        attempt
+                            .frozen
+                            .iter()
+                            .filter_map(|report| report.log.last_log_id),
+                    );
+                }
+                attempt.first_voters =
+                    rules::select_first_voters(&attempt.frozen, plan.founder, &log_ids);
             }
         } else if attempt.prepared.len() < attempt.frozen.len() {
-            attempt.prepared.entry(node).or_insert(machine.disk.vote);
-            if previous_vote.is_none() && !skips_prepare {
+            if attempt.prepared.insert(node) && mutation != Some(Mutation::SkipPrepare) {
+                if mutation == Some(Mutation::ForgetEarlierPreparation) {
+                    record.prepared.clear();
+                }
+                record.prepare_generation(PreparedGeneration {
+                    generation: plan.generation,
+                    voters: attempt.first_voters.clone(),
+                });
+                machine.disk.generations = record;
                 machine.disk.vote = (first_term, RaftId::default());
                 if skips_freeze {
                     machine.role = Role::Follower;
@@ -523,12 +569,17 @@ impl World {
             if machine.raft_id == plan.founder {
                 machine.disk.vote = (first_term, plan.founder);
                 machine.disk.append_entry(Rc::new(Config {
-                    voter_sets: vec![[plan.founder].into()],
+                    voter_sets: vec![attempt.first_voters.clone()],
                     learners: BTreeSet::new(),
                 }));
                 machine.start_campaign();
+                let is_partial = !attempt.missing.is_empty();
+                let logs = attempt.frozen.iter().map(|report| &report.log);
+                let was_interrupted = logs.clone().map(|log| log.generation).max()
+                    > logs.map(LogReport::get_log_generation).max();
                 self.coverage.generations += 1;
-                self.coverage.partial_generations += u64::from(!attempt.missing.is_empty());
+                self.coverage.partial_generations += u64::from(is_partial);
+                self.coverage.interrupted_generations += u64::from(is_partial && was_interrupted);
             }
         }
     }
@@ -540,11 +591,15 @@ fn create_frozen_report(machine: &Machine) -> FrozenReport {
         .marker
         .clone()
         .map(|runs| Attestation::Marker { runs });
+    let generation = rules::get_generation(disk.vote.0);
+    let log_term = disk.get_last_log_id().map_or(0, |last| last.leader_id.term);
     FrozenReport {
         raft_id: *raft_id,
         log: LogReport {
             node: raft_id.get_node(),
-            generation: rules::get_generation(disk.vote.0),
+            generation,
+            record: (disk.generations.clone())
+                .normalize(generation, rules::get_generation(log_term)),
             last_log_id: disk.get_last_log_id(),
             voter_sets: disk
                 .get_config()

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use nilhaven_crypto::Token;
 
 use crate::harness::*;
+use crate::storage::rewritable::FULL_DISK_FILE;
 use crate::test_data::create_plaintext_keys;
 use crate::{RetractOutcome, SaveOutcome, StoredReport};
 
@@ -173,6 +174,28 @@ async fn compaction_starts_by_itself_and_again_after_a_late_retry() {
     let outcomes = save_with_retries(store, vec![create_random_report(ERASED)]).await;
     assert_eq!(outcomes, [SaveOutcome::Retracted]);
     wait_for_erasure(&group, first_index + 1).await;
+}
+
+#[tokio::test]
+async fn status_names_the_full_disk_that_stops_a_compaction() {
+    let mut group = Group::start(1).await;
+    let marker = group.get_data_directory(0).join(FULL_DISK_FILE);
+    fs::write(&marker, "").unwrap();
+    let log_index = group.get_store(0).request_compaction().await.unwrap();
+    let get_error = |group: &Group| group.get_store(0).get_status().storage_error;
+    wait_until("the status has an error", || get_error(&group).is_some()).await;
+    let error = get_error(&group).unwrap();
+    assert!(
+        error.contains("cannot compact its files (no storage space)"),
+        "{error}"
+    );
+
+    fs::remove_file(marker).unwrap();
+    group.kill_all();
+    group.start_all().await;
+    let is_compacted = || group.get_store(0).get_status().compacted_index >= log_index;
+    wait_until("the node has compacted", is_compacted).await;
+    assert_eq!(get_error(&group), None);
 }
 
 fn assert_encrypted(group: &Group) {
