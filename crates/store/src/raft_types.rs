@@ -122,6 +122,11 @@ impl LogPosition {
     }
 }
 
+/// Replicas are upgraded at different log positions, so an entry must keep the effect that it had in
+/// the release that wrote it. A release that changes an effect raises this, and keeps the earlier
+/// effect for entries with a lower version (journal/bugs/upgrade-diverges-replicas.md).
+pub(crate) const RULES_VERSION: u8 = 1;
+
 /// The payload of one log entry: a batch of operations and the leader's clock.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Command {
@@ -131,6 +136,9 @@ pub(crate) struct Command {
     /// Whether `operations` is omitted to save memory, so that the state machine must read the entry again.
     #[serde(skip)]
     pub is_unloaded: bool,
+    /// The [`RULES_VERSION`] of the leader. Entries of release 0.6.0 and earlier lack it, and so have 0.
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    pub rules_version: u8,
 }
 
 impl fmt::Display for Command {

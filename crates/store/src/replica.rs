@@ -20,7 +20,7 @@ use crate::network::snapshot_sender::OpenSnapshots;
 use crate::node::Node;
 use crate::pacing::CommitPacer;
 use crate::raft_types::{
-    Command, LogId, LogPosition, Membership, Operation, Outcome, Raft, RaftId, Types,
+    Command, LogId, LogPosition, Membership, Operation, Outcome, RULES_VERSION, Raft, RaftId, Types,
 };
 use crate::recovery::admission::RefusedNodes;
 use crate::recovery::history::HistoryError;
@@ -30,6 +30,7 @@ use crate::storage::expiry::split_by_due_reports;
 use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
 use crate::write_copies::{WriteCopies, wait_for_copies};
 use crate::write_policy::{CopyContent, Durability, get_durability};
+use crate::write_timeout::run_with_write_timeout;
 
 /// A third of the leader's lease, as `openraft` advises.
 pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = ELECTION_TIMEOUT_MAX_MS / 3;
@@ -283,9 +284,8 @@ impl Replica {
             Err(_) => return Err(Unavailability::UnverifiedHistory),
         }
         let write = self.propose_command(self.create_command(node, Arc::new(vec![operation])));
-        let response = tokio::time::timeout(node.get_request_timeout(), write)
-            .await
-            .map_err(|_| Unavailability::Timeout)??;
+        let response =
+            (run_with_write_timeout(node, write).await).ok_or(Unavailability::Timeout)??;
         Ok(response.data == [Outcome::Applied(true)])
     }
 
@@ -345,9 +345,7 @@ impl Replica {
             }
             Ok((position, outcomes))
         };
-        tokio::time::timeout(node.get_request_timeout(), write)
-            .await
-            .map_err(|_| too_few_copies)?
+        (run_with_write_timeout(node, write).await).ok_or(too_few_copies)?
     }
 
     /// Appends `command` to the log, and waits until it is applied.
@@ -365,6 +363,7 @@ impl Replica {
     pub(crate) fn create_command(&self, node: &Node, operations: Arc<Vec<Operation>>) -> Command {
         Command {
             is_unloaded: false,
+            rules_version: RULES_VERSION,
             unix_time_ms: node.get_unix_time_ms(),
             operations,
         }

@@ -57,6 +57,7 @@ pub(crate) fn create_entry(
 ) -> Entry {
     let command = Command {
         is_unloaded: false,
+        rules_version: crate::raft_types::RULES_VERSION,
         unix_time_ms,
         operations: Arc::new(operations),
     };
@@ -64,6 +65,16 @@ pub(crate) fn create_entry(
         log_id: create_log_id(1, RaftId::new(7, 0), index),
         payload: EntryPayload::Normal(command),
     }
+}
+
+/// Returns `entries` as release 0.6.0 or an earlier one has written them.
+pub(crate) fn convert_to_legacy(mut entries: Vec<Entry>) -> Vec<Entry> {
+    for entry in &mut entries {
+        if let EntryPayload::Normal(command) = &mut entry.payload {
+            command.rules_version = 0;
+        }
+    }
+    entries
 }
 
 /// `bytes` with a few bytes replaced, and sometimes truncated.

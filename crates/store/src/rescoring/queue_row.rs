@@ -91,8 +91,8 @@ pub(crate) struct Proposal {
     pub log_index: u64,
     /// Log index of the last rescoring that was requested before the call, or 0.
     pub rescoring_index: u64,
-    /// False in a log entry of release 0.6.0.
-    pub holds_first_answer: bool,
+    /// True in a log entry of release 0.6.0.
+    pub has_legacy_rules: bool,
 }
 
 /// Returns the time between `attempt` and the one before it.
@@ -184,7 +184,7 @@ impl QueueRow {
         (schedule.hold).take_if(|hold| hold.log_index < proposal.rescoring_index);
         // The index stores level 1 like no level once another report has been added.
         // A new report's first answer may also come from a case that other instances lack.
-        let is_held = schedule.has_answer || (proposal.holds_first_answer && schedule.attempt == 0);
+        let is_held = schedule.has_answer || (!proposal.has_legacy_rules && schedule.attempt == 0);
         let Some(previous_level) = proposal.previous_level.or(is_held.then_some(1)) else {
             return true;
         };
@@ -197,7 +197,10 @@ impl QueueRow {
             if !knows_case && may_be_outdated && !hold.is_suspended {
                 return false;
             }
-            if !self.confirming_nodes.contains(&hold.node) && hold.node != node {
+            if !proposal.has_legacy_rules
+                && !self.confirming_nodes.contains(&hold.node)
+                && hold.node != node
+            {
                 self.confirming_nodes.push(hold.node);
             }
             (hold.node, hold.is_suspended) = (node, false);
@@ -322,7 +325,7 @@ mod tests {
                 previous_level: self.level,
                 log_index: self.log_index,
                 rescoring_index: self.rescoring_index,
-                holds_first_answer: true,
+                has_legacy_rules: false,
             };
             if self.row.accept_level(proposal, self.now_ms) {
                 self.level = Some(level);

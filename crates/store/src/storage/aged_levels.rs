@@ -20,6 +20,7 @@ impl Transaction<'_> {
         let is_scored = |report: &&StoredReport| report.content.level.is_none();
         if let Some(report) = record.report.as_deref().filter(is_scored)
             && self.progress.uses_service()
+            && !self.has_legacy_rules
         {
             match (record.state, new_state) {
                 (ReportState::Live, ReportState::Expired) => self.save_aged_levels(report)?,

@@ -184,8 +184,14 @@ impl Transaction<'_> {
         // Hiding the new identifiers would leave neither revision counting in full.
         self.is_staging = false;
         let report_id = &saved.content.report_id;
-        let is_original = saved.content.revision == FIRST_REVISION;
+        let is_original = saved.content.revision == FIRST_REVISION && !self.has_legacy_rules;
         let is_content_replaced = !saved.has_same_content(amended);
+        // Release 0.6.0 left the level out, and wrote no row for a change of the level alone.
+        if self.has_legacy_rules && is_content_replaced && self.read_checksum(report_id)?.is_none()
+        {
+            let checksum = encode(&saved.content.compute_checksum(false));
+            (self.pending_rows).insert(create_checksum_key(report_id), Some(checksum));
+        }
         if is_content_replaced {
             self.record_erasure();
             self.erase_unused_former_tokens(amended)?;

@@ -174,7 +174,7 @@ impl Transaction<'_> {
             return;
         };
         self.pending_rows.insert(entry.to_key(), None);
-        if Some(&entry) > self.progress.expiry_cursor.as_ref() {
+        if Some(&entry) > self.progress.expiry_cursor.as_ref() && !self.has_legacy_rules {
             let deleted = &mut self.progress.deleted_expiries;
             deleted.count += 1;
             deleted.latest_ms = deleted.latest_ms.max(entry.expires_at_ms);

@@ -62,6 +62,7 @@ pub(super) fn decode_entry(value: &[u8]) -> io::Result<Entry> {
             ..
         } => EntryPayload::Normal(Command {
             is_unloaded: false,
+            rules_version: 0,
             unix_time_ms,
             operations: Arc::new(
                 operations

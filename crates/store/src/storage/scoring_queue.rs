@@ -226,7 +226,7 @@ impl Transaction<'_> {
                         previous_level: ScorerSettings::get_last_answer(stored_level),
                         log_index: self.progress.get_position().index,
                         rescoring_index: rescoring_index.unwrap_or(0),
-                        holds_first_answer: matches!(answer.outcome, AnswerOutcome::Scored(_)),
+                        has_legacy_rules: matches!(answer.outcome, AnswerOutcome::ScoredV4(_)),
                     };
                     if row.accept_level(proposal, now_ms) && proposal.level != stored_level {
                         changed_levels.push((token, proposal.level));

@@ -122,6 +122,8 @@ pub(super) struct Transaction<'a> {
     pub(super) restarts_activation_delay: bool,
     /// Whether the operation that is being applied is [`Operation::Stage`].
     pub(super) is_staging: bool,
+    /// Whether the current command must have the effect that it had in release 0.6.0.
+    pub(super) has_legacy_rules: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -151,6 +153,7 @@ impl<'a> Transaction<'a> {
             scoring_priority: Priority::Live,
             restarts_activation_delay: false,
             is_staging: false,
+            has_legacy_rules: false,
         })
     }
 
@@ -189,9 +192,17 @@ impl<'a> Transaction<'a> {
         Ok(Vec::new())
     }
 
+    fn set_scoring_priority(&mut self, priority: Priority) {
+        self.scoring_priority = match self.has_legacy_rules {
+            true => Priority::default(),
+            false => priority,
+        };
+    }
+
     fn apply_command(&mut self, command: &Command) -> io::Result<Vec<Outcome>> {
         self.unix_time_ms = command.unix_time_ms;
-        self.scoring_priority = select_priority(&command.operations);
+        self.has_legacy_rules = command.rules_version == 0;
+        self.set_scoring_priority(select_priority(&command.operations));
         if let Some(unix_time_ms) = command.unix_time_ms {
             self.set_day(self.progress.select_day(unix_time_ms));
         }
@@ -340,7 +351,7 @@ impl<'a> Transaction<'a> {
         }
         self.refresh_timelines()?;
         if let Some(unix_time_ms) = command.unix_time_ms {
-            self.scoring_priority = Priority::Background;
+            self.set_scoring_priority(Priority::Background);
             self.update_expiry(unix_time_ms)?;
         }
         Ok(outcomes)
@@ -488,7 +499,7 @@ impl<'a> Transaction<'a> {
         let features = report.to_features();
         for token in self.list_counted_tokens(report)? {
             self.update_tally(token, &features, is_added)?;
-            if report.content.level.is_none() {
+            if report.content.level.is_none() && !self.has_legacy_rules {
                 self.copy_previous_scorer_level(token)?;
             }
         }
@@ -506,6 +517,7 @@ impl<'a> Transaction<'a> {
         features: &Features,
         is_added: bool,
     ) -> io::Result<()> {
+        let has_legacy_rules = self.has_legacy_rules;
         let scorer = self.progress.scorer.clone();
         let pending = load_tally(&mut self.pending_tallies, self.state, token)?;
         let previous_entry = pending.to_index_entry();
@@ -531,7 +543,7 @@ impl<'a> Transaction<'a> {
         }
         let entry = pending.to_index_entry();
         // A report with its own level can return to the scorer.
-        if entry.is_none() {
+        if entry.is_none_or(|entry| has_legacy_rules && entry.report_count() == 0) {
             (pending.service_level, pending.live_service_level) = (0, None);
         }
         self.track_change(token.to_hash(), [previous_entry, entry]);

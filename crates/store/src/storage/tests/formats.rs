@@ -25,7 +25,8 @@ use crate::storage::snapshot::{Chunk, Cursor, SnapshotData, SnapshotOffer};
 use crate::storage::state::RECORDS;
 use crate::storage::{Failure, Storage};
 use crate::test_data::{
-    create_entry, create_keys, create_plaintext_keys, create_report, hash_identifier, mutate_bytes,
+    convert_to_legacy, create_entry, create_keys, create_plaintext_keys, create_report,
+    hash_identifier, mutate_bytes,
 };
 
 /// A data directory that has logged and applied [`create_fixture_entries`], as a map from each
@@ -204,7 +205,7 @@ async fn version_1_data_directory_opens() {
     storage.prepare_for_run().await.unwrap();
     assert_eq!(
         encode(&storage.log.try_get_log_entries(..).await.unwrap()),
-        encode(&create_fixture_entries())
+        encode(&convert_to_legacy(create_fixture_entries()))
     );
     assert_fixture_state(&mut storage).await;
 }
@@ -218,9 +219,21 @@ async fn version_2_data_directory_opens() {
         .unwrap();
     assert_eq!(
         encode(&storage.log.try_get_log_entries(..).await.unwrap()),
-        encode(&create_version_2_entries())
+        encode(&convert_to_legacy(create_version_2_entries()))
     );
     assert_version_2_state(&mut storage).await;
+}
+
+/// The conversion takes about 8 s for each million reports, in which the member is omitted.
+#[tokio::test]
+#[should_panic(expected = "the open has waited for the conversion")]
+async fn known_issue_plaintext_directory_opens_before_its_conversion() {
+    let directory = TempDir::new().unwrap();
+    unpack_fixture(VERSION_2_FIXTURE, directory.path());
+    let storage = open_storage(directory.path(), &StoreOptions::default()).await;
+    assert_version_2_state(&mut storage.unwrap()).await;
+    let has_original = directory.path().join("state-0").exists();
+    assert!(has_original, "the open has waited for the conversion");
 }
 
 #[tokio::test]
@@ -265,7 +278,7 @@ async fn version_1_fresh_window_is_dropped() {
         .unwrap();
     let entries = storage.log.try_get_log_entries(..).await.unwrap();
     let expected = create_entry(0, Some(1), Vec::new());
-    assert_eq!(encode(&entries), encode(&vec![expected]));
+    assert_eq!(encode(&entries), encode(&convert_to_legacy(vec![expected])));
 }
 
 async fn write_snapshot_fixture() {

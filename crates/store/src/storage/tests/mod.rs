@@ -17,6 +17,7 @@ mod formats;
 mod inapplicable;
 mod initial;
 mod large_transactions;
+mod legacy_entries;
 mod purge;
 mod recent;
 mod reference;

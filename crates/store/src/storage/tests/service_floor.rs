@@ -16,7 +16,7 @@ use crate::storage::scoring_items::ScoringBatch;
 use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
 use crate::storage::service_levels::ServiceReply;
 use crate::storage::state::State;
-use crate::test_data::{create_entry, create_report, hash_identifier};
+use crate::test_data::{convert_to_legacy, create_entry, create_report, hash_identifier};
 
 /// A data directory that has logged and applied [`create_fixture_entries`].
 const FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/data-directory-v3.postcard");
@@ -89,7 +89,10 @@ async fn version_3_data_directory_opens() {
         .await
         .unwrap();
     let entries = storage.log.try_get_log_entries(..).await.unwrap();
-    assert_eq!(encode(&entries), encode(&create_fixture_entries()));
+    assert_eq!(
+        encode(&entries),
+        encode(&convert_to_legacy(create_fixture_entries()))
+    );
     let state = storage.machine.get_current().state;
     assert_eq!(look_up_levels(&state), [4, 4]);
     let batch = read_all_items(&state);

@@ -18,7 +18,7 @@ use crate::raft_types::{Entry, Operation};
 use crate::report::StoredReport;
 use crate::rescoring::queue_row::LANE_COUNT;
 use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
-use crate::test_data::{create_entry, create_report, hash_identifier};
+use crate::test_data::{convert_to_legacy, create_entry, create_report, hash_identifier};
 
 /// A data directory that has logged and applied [`create_fixture_entries`].
 const FIXTURE_PATH: &str = concat!(
@@ -105,7 +105,10 @@ async fn version_4_data_directory_opens() {
     let format = fs::read_to_string(directory.path().join("FORMAT")).unwrap();
     assert_eq!(format, "nilhaven-store 5\n");
     let entries = storage.log.try_get_log_entries(..).await.unwrap();
-    assert_eq!(encode(&entries), encode(&create_fixture_entries()));
+    assert_eq!(
+        encode(&entries),
+        encode(&convert_to_legacy(create_fixture_entries()))
+    );
     let state = storage.machine.get_current().state;
     let record = state.read_report("case-1".to_owned()).unwrap().unwrap();
     assert_eq!(record.report, Some(create_amended_report(5, 3)));
