@@ -1,5 +1,7 @@
 //! The rules for staged members and their activation.
 
+use std::collections::BTreeSet;
+
 use nilhaven_manifest::testing::{create_enrolment, generate_consortium};
 use nilhaven_manifest::{
     Manifest, MemberId, Quotas, Role, SecretKeys, SuccessionError, Weakening, list_weakenings,
@@ -52,32 +54,78 @@ fn activated_members_form_their_own_cohorts_and_successors() {
         active.check_succession(&staging).unwrap();
         assert_eq!(active.cohorts[..3], staging.cohorts);
         assert_eq!(Vec::from_iter(active.cohort_successors.clone()), successors);
-        assert_eq!(active.find_exposure(&staging), Default::default());
+        assert_eq!(active.find_exposure(&[&staging]), Default::default());
     }
+}
+
+/// Returns the ID of each member that complete sums expose, with the first version of those sums and the queriers' IDs.
+fn list_disclosures(draft: &Manifest, earlier: &[&Manifest]) -> Vec<(u16, u32, Vec<u16>)> {
+    let list_ids = |members: BTreeSet<MemberId>| members.iter().map(|id| id.0).collect();
+    (draft
+        .find_exposure(earlier)
+        .by_complete_verdicts
+        .into_iter())
+    .map(|(id, disclosure)| {
+        (
+            id.0,
+            disclosure.first_version,
+            list_ids(disclosure.queriers),
+        )
+    })
+    .collect()
+}
+
+fn remove_members(previous: &Manifest, removed_ids: &[u16]) -> Manifest {
+    let mut draft = previous.draft_successor();
+    (draft.members).retain(|entry| !removed_ids.contains(&entry.id.0));
+    draft.set_grouping(draft.derive_grouping(&[previous]));
+    draft
 }
 
 #[test]
 fn a_removal_that_leaves_one_difference_from_an_older_version_names_that_member() {
     let [genesis, staging] = create_chain(2);
     let active = activate_members(&staging, 3);
-    assert!((active.find_lone_differences(&[&genesis, &staging])).is_empty());
-    for (removed_ids, exposed_id) in [
-        (&[6, 7][..], Some(8)),
-        (&[0, 6, 7, 8], Some(0)),
-        (&[6, 7, 8], None),
-        (&[0, 1], None),
-        (&[6], None),
+    assert_eq!(list_disclosures(&active, &[&genesis, &staging]), []);
+    for (removed_ids, expected) in [
+        (&[6, 7][..], vec![(8, 2, vec![0, 1, 2, 3, 4, 5, 9])]),
+        (&[0, 6, 7, 8], vec![(0, 2, vec![1, 2, 3, 4, 5, 9])]),
+        (&[6, 7, 8], vec![]),
+        (&[0, 1], vec![]),
     ] {
-        let mut draft = active.draft_successor();
-        (draft.members).retain(|entry| !removed_ids.contains(&entry.id.0));
-        assert_eq!(
-            Vec::from_iter(draft.find_lone_differences(&[&genesis, &staging, &active])),
-            Vec::from_iter(exposed_id.map(|id| (MemberId(id), staging.version))),
-            "removed_ids = {removed_ids:?}"
-        );
+        let draft = remove_members(&active, removed_ids);
         let chain = [&genesis, &staging, &active, &draft];
-        assert!((draft.draft_successor().find_lone_differences(&chain)).is_empty());
+        assert_eq!(list_disclosures(&draft, &chain[..3]), expected);
+        assert_eq!(list_disclosures(&draft.draft_successor(), &chain), []);
     }
+}
+
+#[test]
+fn two_that_remain_of_an_activated_group_are_named_as_exposed_to_each_other() {
+    let [genesis, staging] = create_chain(2);
+    let leaver = (6, 3, vec![0, 1, 2, 3, 4, 5, 7, 8, 9]);
+    for (count, removed_ids, expected) in [
+        (3, &[6][..], vec![leaver, (7, 2, vec![8]), (8, 2, vec![7])]),
+        (4, &[6, 7], vec![(8, 2, vec![9]), (9, 2, vec![8])]),
+    ] {
+        let active = activate_members(&staging, count);
+        let draft = remove_members(&active, removed_ids);
+        assert_eq!(
+            list_disclosures(&draft, &[&genesis, &staging, &active]),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_member_is_named_again_only_if_newer_sums_expose_it() {
+    let [genesis, _] = create_chain(2);
+    let first = remove_members(&genesis, &[5]);
+    let list_exposed = |draft: &Manifest, earlier| draft.find_exposure(earlier).list_members();
+    let chain = [&genesis, &first];
+    assert!(list_exposed(&first, &chain[..1]).is_superset(&[4, 5].map(MemberId).into()));
+    let exposed = list_exposed(&remove_members(&first, &[4]), &chain);
+    assert!(exposed.contains(&MemberId(4)) && !exposed.contains(&MemberId(5)));
 }
 
 #[test]

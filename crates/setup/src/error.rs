@@ -141,6 +141,12 @@ pub enum SetupError {
         /// How it is weaker than the accepted version.
         changes: Vec<String>,
     },
+    /// A version adds a counted member, and exposes these members without their consent.
+    #[error(
+        "--add exposes the levels of {}; draft the version with --stage instead, or have each of them run `nilhaven manifest contribute --accept-exposure`",
+        .0.join(", ")
+    )]
+    MissingConsent(Vec<String>),
     /// The manifest does not list the node's committee.
     #[error("{0} has no address in the manifest")]
     UnknownCommittee(NodeId),

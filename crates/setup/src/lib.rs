@@ -6,6 +6,7 @@
 pub mod ceremony;
 mod changes;
 mod check;
+mod consent;
 mod error;
 mod exchange;
 pub mod local;

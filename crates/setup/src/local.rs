@@ -151,7 +151,7 @@ impl LocalConsortium {
 
     /// Signs the next manifest version and returns it; no node is told. Members in
     /// `changes.add_members` are created, and the enrolments in `changes.update_enrolments` are
-    /// published from their organizations' directories.
+    /// published from their organizations' directories. Every exposed member consents.
     pub fn sign_successor(
         &mut self,
         changes: &ManifestChanges,
@@ -213,6 +213,9 @@ fn sign_next_version(
     members[1..]
         .par_iter()
         .try_for_each(|member| proposal.contribute_secrets(member).map(drop))?;
+    for entry in proposal.list_consenters(draft)? {
+        proposal.accept_exposure(&open_organization(&entry.name)?)?;
+    }
     let hash = proposal.assemble_manifest()?.hash();
     let aggregators = (draft.aggregators.iter())
         .map(|entry| open_organization(&entry.name))

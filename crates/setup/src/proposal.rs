@@ -11,7 +11,7 @@ use nilhaven_config::{
     parse_recommended_scorer, read_manifest,
 };
 use nilhaven_manifest::{
-    Manifest, ManifestError, ManifestSignature, Role, SealedSealingKey, SealedSeeds,
+    Manifest, ManifestError, ManifestSignature, MemberEntry, Role, SealedSealingKey, SealedSeeds,
     SignedManifest, Terms,
 };
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Exchange, ManifestChanges, Organization, Prerequisite, SetupError,
     ceremony::{Roster, hash_roster, read_own_outcome},
+    consent::{adds_counted_member, check_consents, list_exposed_entries, write_consent},
     messages::get_message_path,
     refresh::check_refresh,
 };
@@ -164,6 +165,34 @@ impl Proposal {
         }
     }
 
+    /// Lists the members whose consent the draft or assembled `manifest` needs: if it adds a member
+    /// without staging it, all that it exposes.
+    pub fn list_consenters<'a>(
+        &self,
+        manifest: &'a Manifest,
+    ) -> Result<Vec<&'a MemberEntry>, SetupError> {
+        if !(self.get_previous()).is_some_and(|previous| adds_counted_member(manifest, previous)) {
+            return Ok(Vec::new());
+        }
+        Ok(list_exposed_entries(
+            manifest,
+            &self.load_earlier_versions()?,
+        ))
+    }
+
+    /// Signs `member`'s consent to what the draft's members and cohorts expose of it.
+    pub fn accept_exposure(&self, member: &Organization) -> Result<(), SetupError> {
+        member.find_own_id(&self.draft)?;
+        write_consent(&self.directory, &self.draft, member)
+    }
+
+    /// Checks that the draft has `member`'s consent, or needs none.
+    pub fn check_own_consent(&self, member: &Organization) -> Result<(), SetupError> {
+        let mut consenters = self.list_consenters(&self.draft)?;
+        consenters.retain(|entry| entry.name == member.get_name());
+        check_consents(&self.directory, &self.draft, &consenters)
+    }
+
     /// Generates `member`'s seeds if the draft lacks them, and the sealing key if the draft lacks
     /// it and no member has contributed one.
     pub fn contribute_secrets(&self, member: &Organization) -> Result<Contribution, SetupError> {
@@ -208,6 +237,11 @@ impl Proposal {
             manifest.sealing_key = Some(SealingKeyFile::read_from(&path)?.0);
         }
         manifest.verify_contents(self.get_previous())?;
+        check_consents(
+            &self.directory,
+            &manifest,
+            &self.list_consenters(&manifest)?,
+        )?;
         let assembled = SignedManifest::new(manifest);
         replace_file(&path, &assembled.to_bytes(), Access::Public)?;
         Ok(assembled)
@@ -242,6 +276,7 @@ impl Proposal {
         let index = aggregator.find_own_index(&manifest.aggregators)?;
         self.check_root_of_trust(aggregator, manifest)?;
         aggregator.check_own_secrets(manifest)?;
+        check_consents(&self.directory, manifest, &self.list_consenters(manifest)?)?;
         parse_recommended_scorer(manifest)?;
 
         let version = manifest.version;

@@ -1,5 +1,6 @@
 //! What an operator reads before signing or accepting a manifest.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
 use nilhaven_manifest::{
@@ -60,51 +61,42 @@ pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
     applicable.map(|(_, text)| text.to_owned()).collect()
 }
 
-/// Names the members whose levels a querier can compute from sums before and after `manifest`.
-pub fn list_exposure_warnings(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
-    let get_name = |member| {
-        let entry = manifest.get_member(member).or(previous.get_member(member));
-        entry.map(|entry| entry.name.as_str())
+/// Names the members whose levels a querier can compute from its sums under `manifest` and under the chain `earlier`.
+pub fn list_exposure_warnings(manifest: &Manifest, earlier: &[&Manifest]) -> Vec<String> {
+    let versions = || earlier.iter().copied().chain([manifest]);
+    let format_names = |members: &BTreeSet<MemberId>| {
+        let entries = (members.iter())
+            .filter_map(|&member| versions().find_map(|version| version.get_member(member)));
+        Vec::from_iter(entries.map(|entry| entry.name.as_str())).join(", ")
     };
-    let exposure = manifest.find_exposure(previous);
+    let exposure = manifest.find_exposure(earlier);
     let mut warnings = Vec::new();
-    if let Some(name) = exposure.by_complete_verdicts.and_then(get_name) {
-        let is_removal = (previous.list_counted_ids()).any(|id| manifest.get_member(id).is_none());
-        let advice = if is_removal {
-            "only a second removal in this version avoids that, since newcomers may have no reports"
+    for (&member, disclosure) in &exposure.by_complete_verdicts {
+        let first = versions().find(|version| version.version == disclosure.first_version);
+        let is_known_to_all = (first.into_iter().flat_map(Manifest::list_counted_ids))
+            .filter(|&id| id != member && manifest.get_member(id).is_some())
+            .all(|id| disclosure.queriers.contains(&id));
+        let queriers = if is_known_to_all {
+            "every querier".to_owned()
         } else {
-            "to avoid that, use --stage, and later --activate for at least three members"
+            format_names(&disclosure.queriers)
         };
         warnings.push(format!(
-            "this version exposes the levels of {name} to every querier: verdicts from before and \
-             after it differ by them; {advice}"
+            "this version exposes the levels of {} to {queriers}: they follow from the complete \
+             verdicts of versions {} to {}",
+            format_names(&[member].into()),
+            disclosure.first_version,
+            manifest.version
         ));
     }
-    let names = Vec::from_iter((exposure.by_incomplete_verdicts.into_iter()).filter_map(get_name));
-    if !names.is_empty() {
+    if !exposure.by_incomplete_verdicts.is_empty() {
         warnings.push(format!(
             "a querier that has verdicts from before and after this version, of which some omit a \
              cohort, can compute the levels of: {}",
-            names.join(", ")
+            format_names(&exposure.by_incomplete_verdicts)
         ));
     }
     warnings
-}
-
-/// Names the members whose levels follow from complete sums of `manifest` and of an older version in
-/// `earlier`, as after the removal of all but one of the members that were activated together.
-pub fn list_history_warnings(manifest: &Manifest, earlier: &[&Manifest]) -> Vec<String> {
-    let format_warning = |(member, version)| {
-        let name = &(earlier.iter().copied().chain([manifest]))
-            .find_map(|listing| listing.get_member(member))?
-            .name;
-        Some(format!(
-            "this version exposes the levels of {name} to every querier: its verdicts and those of \
-             version {version} differ by them"
-        ))
-    };
-    let differences = manifest.find_lone_differences(earlier);
-    differences.into_iter().filter_map(format_warning).collect()
 }
 
 /// Lists the members that do not score under the last version of `chain` until they approve it, if

@@ -188,37 +188,33 @@ fn the_review_of_each_removal_in_a_history_names_the_members_that_it_exposes() {
                 .flat_map(|entry| history.build_view(entry.id, previous_index).list_isolated())
                 .map(|id| MemberId(id as u16))
                 .collect();
-            let exposure = latest.find_exposure(&history.0[previous_index].manifest);
-            let mut named = exposure.by_incomplete_verdicts;
-            named.extend(exposure.by_complete_verdicts);
+            let previous = &history.0[previous_index].manifest;
+            let named = latest.find_exposure(&[previous]).list_members();
             assert_eq!(named, isolated, "{:?}", latest.get_grouping());
         }
     }
 }
 
-/// The review compares only consecutive versions.
 #[test]
-#[should_panic(expected = "the history isolates members that no review names")]
-fn known_issue_several_removals_isolate_a_member_that_no_review_names() {
+fn the_reviews_of_a_history_name_exactly_the_members_that_it_exposes() {
     let rng = &mut StdRng::seed_from_u64(4);
-    for _ in 0..20 {
+    for step_count in [[0; 20], [8; 20]].concat() {
         let (mut history, mut named) = (History::new(12, 2), BTreeSet::new());
         for _ in 0..3 {
+            history.grow_randomly(step_count, rng);
             let counted = Vec::from_iter(history.get_latest().list_counted_ids());
             history.remove_members(&Vec::from_iter(counted.sample(rng, 2).copied()));
-            let previous = &history.0[history.0.len() - 2].manifest;
-            named.extend(
-                history
-                    .get_latest()
-                    .find_exposure(previous)
-                    .by_incomplete_verdicts,
-            );
         }
-        let mut unnamed = history.list_exposed(QuerierView::list_isolated);
-        unnamed.retain(|&id| !named.contains(&MemberId(id as u16)));
-        assert!(
-            unnamed.is_empty(),
-            "the history isolates members that no review names: {unnamed:?}"
+        let chain = Vec::from_iter(history.0.iter().map(|version| &version.manifest));
+        for (index, manifest) in chain.iter().enumerate() {
+            let exposed = manifest.find_exposure(&chain[..index]).list_members();
+            named.extend(exposed.iter().map(|member| usize::from(member.0)));
+        }
+        assert_eq!(
+            Vec::from_iter(named),
+            history.list_exposed(QuerierView::list_isolated),
+            "{:?}",
+            Vec::from_iter(chain.iter().map(|manifest| &manifest.cohorts))
         );
     }
 }

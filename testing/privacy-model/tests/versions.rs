@@ -6,16 +6,22 @@ use nilhaven_manifest::{Manifest, MemberId};
 use nilhaven_privacy_model::{QuerierView, create_consortium, list_contributors};
 use nilhaven_protocol::consortium::Consortium;
 
-/// Adds the sum of every set of answering members that lacks `absent`.
-fn add_sums(view: &mut QuerierView, version: &Consortium, querier: MemberId, absent: &[MemberId]) {
+/// Lists the IDs in the sum of every set of answering members that lacks `absent`.
+fn list_sums(version: &Consortium, querier: MemberId, absent: &[MemberId]) -> BTreeSet<Vec<usize>> {
     let members = &version.manifest.members;
     let querier_index = version.get_member_index(querier).unwrap();
-    for bits in 0..1_u32 << members.len() {
+    let list_ids = |bits: u32| {
         let answered = (0..members.len())
             .filter(|&index| bits >> index & 1 == 1 && !absent.contains(&members[index].id));
         let indices = list_contributors(version, &answered.collect(), &[], querier_index);
-        let ids = (indices.into_iter().flatten()).map(|index| members[index].id.0.into());
-        view.add_sum(&Vec::from_iter(ids));
+        Vec::from_iter((indices.into_iter().flatten()).map(|index| members[index].id.0.into()))
+    };
+    (0..1_u32 << members.len()).map(list_ids).collect()
+}
+
+fn add_sums(view: &mut QuerierView, version: &Consortium, querier: MemberId, absent: &[MemberId]) {
+    for sum in list_sums(version, querier, absent) {
+        view.add_sum(&sum);
     }
 }
 
@@ -37,6 +43,21 @@ fn list_isolated(
     }
     isolated.extend((view.list_isolated().into_iter()).filter(|&id| id < first_newcomer));
     isolated.into_iter().map(|id| MemberId(id as u16)).collect()
+}
+
+/// Lists the members that `querier` isolates if it has the sums of `new` both before and after the newcomers import.
+fn list_isolated_during_imports([old, new]: [&Consortium; 2], querier: MemberId) -> Vec<MemberId> {
+    let mut view = QuerierView::new(new.manifest.next_member_id.into(), querier.0.into());
+    if old.get_member_index(querier).is_some() {
+        add_sums(&mut view, old, querier, &[]);
+    }
+    for mut sum in list_sums(new, querier, &[]) {
+        view.add_sum(&sum);
+        sum.retain(|&id| id < old.manifest.next_member_id.into());
+        view.add_sum(&sum);
+    }
+    let isolated = view.list_isolated().into_iter();
+    isolated.map(|id| MemberId(id as u16)).collect()
 }
 
 fn derive_successor(previous: &Consortium, edit: impl FnOnce(&mut Manifest)) -> Consortium {
@@ -66,20 +87,24 @@ fn the_review_of_a_change_names_exactly_the_members_that_it_exposes() {
                 add_members(manifest, added_count);
             });
             let queriers = (0..member_count).filter(|id| removed >> id & 1 == 0);
-            let isolated: BTreeSet<_> = queriers
+            let two_sided: BTreeSet<_> = (queriers.clone())
                 .flat_map(|id| list_isolated([&old, &new], MemberId(id), &[]))
                 .collect();
-            let exposure = new.manifest.find_exposure(&old.manifest);
+            let isolated: BTreeSet<_> = (queriers.chain(member_count..member_count + added_count))
+                .flat_map(|id| list_isolated_during_imports([&old, &new], MemberId(id)))
+                .collect();
+            let exposure = new.manifest.find_exposure(&[&old.manifest]);
             let case = format!("{:?} to {:?}", old.manifest.cohorts, new.manifest.cohorts);
-            let is_lone_change = matches!((removed.count_ones(), added_count), (1, _) | (0, 1));
-            assert_eq!(
-                exposure.by_complete_verdicts.is_some(),
-                is_lone_change,
-                "{case}"
-            );
-            let mut named = exposure.by_incomplete_verdicts;
-            named.extend(exposure.by_complete_verdicts);
-            assert_eq!(named, isolated, "{case}");
+            // Of two newcomers, each subtracts its own level.
+            let mut expected = BTreeSet::new();
+            if removed.count_ones() == 1 {
+                expected.insert(removed.trailing_zeros() as u16);
+            }
+            expected.extend(member_count..member_count + added_count);
+            let by_complete = exposure.by_complete_verdicts.keys().map(|id| id.0);
+            assert_eq!(BTreeSet::from_iter(by_complete), expected, "{case}");
+            assert!(isolated.is_superset(&two_sided), "{case}");
+            assert_eq!(exposure.list_members(), isolated, "{case}");
         }
     }
 }
@@ -191,9 +216,8 @@ fn the_review_of_a_revert_names_the_mate_of_a_member_that_has_left_alone() {
     let mut reverted = lowered.manifest.draft_successor();
     reverted.cohort_size = 2;
     reverted.set_grouping(reverted.derive_grouping(&earlier));
-    let mut named = (reverted.list_compared_versions(&earlier).into_iter())
-        .flat_map(|compared| reverted.find_exposure(compared).by_incomplete_verdicts);
-    assert!(named.any(|member| member == MemberId(5)));
+    let named = reverted.find_exposure(&earlier).by_incomplete_verdicts;
+    assert!(named.contains(&MemberId(5)));
 }
 
 #[test]

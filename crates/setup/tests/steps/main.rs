@@ -2,6 +2,7 @@
 
 mod ceremony;
 mod changes;
+mod consent;
 mod format;
 mod nodes;
 mod refresh;

@@ -15,7 +15,8 @@ pub struct DraftOptions {
     /// Discard an existing draft of this version, with its contributions and signatures
     #[arg(long)]
     replace: bool,
-    /// Add enrolled members that count at once [default for version 1: all, in order of name]
+    /// Add enrolled members that count at once; after version 1, everybody whom that exposes must consent
+    /// [default for version 1: all, in order of name]
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     add: Vec<String>,
     /// Add enrolled members that query and import, and count in no verdict until --activate
@@ -153,6 +154,12 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
     let proposal = Proposal::create(&options.exchange.open()?, &changes, options.replace)?;
     let draft = proposal.get_draft();
     super::print_review(draft, &proposal.load_earlier_versions()?);
+    let consenters = proposal.list_consenters(draft)?;
+    if !consenters.is_empty() {
+        let names = Vec::from_iter(consenters.iter().map(|entry| entry.name.as_str())).join(", ");
+        println!("needs `nilhaven manifest contribute --accept-exposure`, at: {names}");
+        println!("to expose no newcomer, draft it with --replace and --stage instead of --add");
+    }
     let unseeded = draft.members.iter().filter(|entry| entry.seeds.is_none());
     let contributors: Vec<&str> = unseeded.map(|entry| entry.name.as_str()).collect();
     if !contributors.is_empty() {

@@ -23,7 +23,13 @@ pub enum ManifestCommand {
     /// Draft the first version after the ceremony, or the next version with changes
     Draft(Box<draft::DraftOptions>),
     /// As a member, add the encrypted secrets that the draft lacks
-    Contribute(StepOptions),
+    Contribute {
+        #[command(flatten)]
+        step: StepOptions,
+        /// Consent to a draft whose --add lets queriers compute this member's levels
+        #[arg(long)]
+        accept_exposure: bool,
+    },
     /// Merge the contributions, and print the changes and the hash to sign
     Assemble(ExchangeOption),
     /// As an aggregator, verify and sign the assembled manifest
@@ -76,7 +82,10 @@ pub enum ManifestCommand {
 pub fn run_manifest(command: ManifestCommand) -> anyhow::Result<()> {
     match command {
         ManifestCommand::Draft(options) => draft::draft_manifest(*options),
-        ManifestCommand::Contribute(step) => contribute_secrets(&step),
+        ManifestCommand::Contribute {
+            step,
+            accept_exposure,
+        } => contribute_secrets(&step, accept_exposure),
         ManifestCommand::Assemble(exchange) => assemble_manifest(&exchange),
         ManifestCommand::Sign {
             step,
@@ -118,10 +127,7 @@ fn print_review(manifest: &Manifest, earlier: &[SignedManifest]) {
             println!("tolerated absences: any {absence_count} members");
             print_approvers(manifest, earlier);
             let chain = Vec::from_iter(earlier.iter().map(SignedManifest::manifest));
-            let warnings = (manifest.list_compared_versions(&chain).into_iter())
-                .flat_map(|compared| review::list_exposure_warnings(manifest, compared))
-                .chain(review::list_history_warnings(manifest, &chain));
-            for warning in std::collections::BTreeSet::from_iter(warnings) {
+            for warning in review::list_exposure_warnings(manifest, &chain) {
                 println!("warning: {warning}");
             }
         }
@@ -152,9 +158,16 @@ fn print_approvers(manifest: &Manifest, earlier: &[SignedManifest]) {
     }
 }
 
-fn contribute_secrets(step: &StepOptions) -> anyhow::Result<()> {
+fn contribute_secrets(step: &StepOptions, accepts_exposure: bool) -> anyhow::Result<()> {
     let (member, exchange) = step.open()?;
-    let contribution = Proposal::open(&exchange)?.contribute_secrets(&member)?;
+    let proposal = Proposal::open(&exchange)?;
+    if accepts_exposure {
+        proposal.accept_exposure(&member)?;
+        print_review(proposal.get_draft(), &proposal.load_earlier_versions()?);
+        println!("{} consented to this draft", member.get_name());
+    }
+    proposal.check_own_consent(&member)?;
+    let contribution = proposal.contribute_secrets(&member)?;
     let secrets = match (contribution.has_seeds, contribution.has_sealing_key) {
         (true, true) => "mask seeds and the sealing key",
         (true, false) => "mask seeds",

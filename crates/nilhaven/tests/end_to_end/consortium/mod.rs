@@ -81,8 +81,8 @@ impl Operators {
             .collect()
     }
 
-    /// Drafts `changes`, collects the secrets of `contributors` and two signatures, and returns the
-    /// hash of the final manifest.
+    /// Drafts `changes`, collects the secrets of `contributors`, any consents and two signatures, and
+    /// returns the hash of the final manifest.
     #[track_caller]
     fn sign_version(&self, changes: &str, contributors: &[&str]) -> String {
         self.sign_version_as(&["a0", "a2"], changes, contributors)
@@ -90,7 +90,15 @@ impl Operators {
 
     #[track_caller]
     fn sign_version_as(&self, signers: &[&str], changes: &str, contributors: &[&str]) -> String {
-        self.run_command("nobody", &format!("manifest draft {changes}"));
+        let review = self.run_command("nobody", &format!("manifest draft {changes}"));
+        if changes.contains("--add") {
+            let names = find_field(
+                &review,
+                "needs `nilhaven manifest contribute --accept-exposure`, at",
+            );
+            let consenters = Vec::from_iter(names.split(", "));
+            self.run_at_each(&consenters, "manifest contribute --accept-exposure");
+        }
         self.run_at_each(contributors, "manifest contribute");
         let hash = find_field(&self.run_command("nobody", "manifest assemble"), "hash");
         self.run_at_each(signers, &format!("manifest sign --hash {hash}"));

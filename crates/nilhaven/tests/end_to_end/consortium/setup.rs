@@ -80,7 +80,18 @@ fn separate_organizations_answer_a_query_and_admit_a_new_member() {
         "new-bank",
         "org init --consortium test --name new-bank --role member",
     );
-    let hash = operators.change_manifest(&api, "--add new-bank", &["new-bank"], &list_nodes(&api));
+    operators.run_command("nobody", "manifest draft --add new-bank");
+    let message = run_failing(&mut operators.build_command("new-bank", "manifest contribute"));
+    assert!(
+        message.contains("exposes the levels of new-bank"),
+        "{message}"
+    );
+    let hash = operators.change_manifest(
+        &api,
+        "--replace --add new-bank",
+        &["new-bank"],
+        &list_nodes(&api),
+    );
     operators.run_command("new-bank", &format!("manifest accept --hash {hash}"));
     file.members.push(start_member(4, "new-bank"));
     let api = Api::new(file);
