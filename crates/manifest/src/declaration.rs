@@ -12,6 +12,10 @@ pub struct Declaration {
     pub holders: Option<NamedHolders>,
     /// Whether the same organization may also run an aggregator. It is then nobody's holder.
     pub runs_aggregator: bool,
+    /// Whether nobody has stated `runs_aggregator`, and false was assumed for a consortium on one
+    /// machine. The member is then a holder only while all aggregators have loopback addresses.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub assumes_no_aggregator: bool,
     /// Whether the member agrees that others count its flags by category and recency.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub shares_details: bool,

@@ -1,6 +1,6 @@
 //! Assignment of the members that answer for an absent one.
 
-use crate::{Manifest, MemberEntry, hash_value};
+use crate::{Manifest, MemberEntry, hash_value, is_loopback_address};
 
 /// The most holders of each kind that an owner has.
 pub const MAX_HOLDERS_PER_KIND: usize = 4;
@@ -15,14 +15,20 @@ pub struct Holders {
     pub key: Vec<usize>,
 }
 
-impl MemberEntry {
-    /// Returns whether the member is neither staged nor a possible aggregator.
-    pub fn may_be_holder(&self) -> bool {
-        !self.is_staged && !self.declaration.runs_aggregator
-    }
-}
-
 impl Manifest {
+    /// Returns, by member index, whether the member is neither staged nor a possible aggregator.
+    pub fn list_holder_eligibility(&self) -> Vec<bool> {
+        let is_one_machine = (self.aggregators.iter())
+            .flat_map(|entry| &entry.addresses)
+            .all(|address| is_loopback_address(address));
+        let is_eligible = |entry: &MemberEntry| {
+            !entry.is_staged
+                && !entry.declaration.runs_aggregator
+                && (is_one_machine || !entry.declaration.assumes_no_aggregator)
+        };
+        self.members.iter().map(is_eligible).collect()
+    }
+
     /// Returns the holders of each member, by member index.
     ///
     /// Members form a ring, ordered by a hash of their IDs. Unless an owner names its holders, its
@@ -37,7 +43,8 @@ impl Manifest {
             )
         });
         let mut assignment = vec![Holders::default(); ring.len()];
-        let is_eligible = |index: &usize| self.members[*index].may_be_holder();
+        let eligibility = self.list_holder_eligibility();
+        let is_eligible = |index: &usize| eligibility[*index];
         let eligible: Vec<usize> = ring.iter().copied().filter(is_eligible).collect();
         // Two turns of the ring, so that every owner's candidates are one slice.
         let (two_turns, mut start) = (eligible.repeat(2), 0);

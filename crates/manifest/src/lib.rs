@@ -43,6 +43,7 @@ pub use secrets::{
 pub use signed::{MAX_MANIFEST_BYTES, ManifestSignature, SignedManifest};
 pub use statement::{Signed, Statement, hash_value};
 pub use validation::{
-    AGGREGATOR_COUNTS, MAX_CA_CERTIFICATES, MAX_MEMBERS, is_host_and_port, validate_name,
+    AGGREGATOR_COUNTS, MAX_CA_CERTIFICATES, MAX_MEMBERS, is_host_and_port, is_loopback_address,
+    validate_name,
 };
 pub use weakening::{Weakening, list_unapproved_versions, list_weakenings};

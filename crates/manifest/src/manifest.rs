@@ -274,13 +274,15 @@ impl Manifest {
     /// and format 4 [`MemberEntry::is_staged`], [`Declaration::shares_details`],
     /// [`Self::cohort_successors`],
     /// [`Self::max_report_age_days`] and [`Self::recommended_scorer`], and format 5
-    /// [`Self::allows_former_report_age`].
+    /// [`Self::allows_former_report_age`] and [`Declaration::assumes_no_aggregator`].
     pub fn get_format(&self) -> u32 {
         let has_declaration = self
             .members
             .iter()
             .any(|entry| !entry.declaration.is_empty());
-        if self.allows_former_report_age {
+        if self.allows_former_report_age
+            || (self.members.iter()).any(|entry| entry.declaration.assumes_no_aggregator)
+        {
             5
         } else if self
             .members

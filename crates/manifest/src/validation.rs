@@ -55,6 +55,12 @@ pub fn is_host_and_port(address: &str) -> bool {
     })
 }
 
+/// Returns whether the `host:port` in `address` names the local machine.
+pub fn is_loopback_address(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || (address.parse()).is_ok_and(|address: std::net::SocketAddr| address.ip().is_loopback())
+}
+
 impl Enrolment {
     /// Checks the names, the certificate count, the addresses and the declaration.
     pub fn validate(&self) -> Result<(), ManifestError> {

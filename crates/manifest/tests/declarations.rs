@@ -308,3 +308,23 @@ fn a_size_that_reverts_nothing_continues_the_previous_cohorts() {
         chain.push(draft);
     }
 }
+
+#[test]
+fn a_member_that_declared_nothing_on_one_machine_is_no_holder_once_an_aggregator_has_left_it() {
+    let mut manifest = generate_consortium(6, 3, 2, 3, &mut rand::rng()).manifest;
+    manifest.members[2].declaration.assumes_no_aggregator = true;
+    assert_eq!(manifest.get_format(), 5);
+    for (entry, host) in (manifest.aggregators.iter_mut()).zip(["127.0.0.2", "[::1]", "localhost"])
+    {
+        entry.addresses = vec![format!("{host}:7400")];
+    }
+    let is_holder = |manifest: &Manifest| {
+        (manifest.assign_holders().iter())
+            .any(|holders| holders.table.contains(&2) || holders.key.contains(&2))
+    };
+    assert!(is_holder(&manifest));
+    (manifest.aggregators[1].addresses).push("clearing.example:7400".to_owned());
+    assert!(!is_holder(&manifest));
+    manifest.members[2].declaration.assumes_no_aggregator = false;
+    assert!(is_holder(&manifest));
+}

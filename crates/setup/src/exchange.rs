@@ -2,12 +2,13 @@
 
 use std::{
     fs,
-    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
 use nilhaven_config::{ConfigError, MANIFEST_DIRECTORY_NAME, ManifestDirectory, files::Document};
-use nilhaven_manifest::{AGGREGATOR_COUNTS, Enrolment, Role, Signed, validate_name};
+use nilhaven_manifest::{
+    AGGREGATOR_COUNTS, Enrolment, Role, Signed, is_loopback_address, validate_name,
+};
 
 use crate::SetupError;
 
@@ -80,16 +81,12 @@ impl Exchange {
     /// Returns whether enough aggregators for a consortium are enrolled, and all of their addresses are
     /// loopback. Every node then runs on one machine. An unreadable enrolment gives false.
     pub fn has_only_loopback_aggregators(&self) -> bool {
-        let is_loopback = |address: &String| {
-            address.starts_with("localhost:")
-                || (address.parse()).is_ok_and(|address: SocketAddr| address.ip().is_loopback())
-        };
         self.list_enrolments(Role::Aggregator)
             .is_ok_and(|enrolments| {
                 enrolments.len() >= AGGREGATOR_COUNTS[0]
                     && (enrolments.iter())
                         .flat_map(|signed| &signed.statement.addresses)
-                        .all(is_loopback)
+                        .all(|address| is_loopback_address(address))
             })
     }
 

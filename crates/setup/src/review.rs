@@ -34,8 +34,8 @@ pub fn check_routing_notice(
 
 /// Lists valid settings that weaken privacy or availability.
 pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
-    let eligible_holder_count = (manifest.members.iter())
-        .filter(|entry| entry.may_be_holder())
+    let eligible_holder_count = (manifest.list_holder_eligibility().into_iter())
+        .filter(|&is_eligible| is_eligible)
         .count();
     let member_count = manifest.list_counted_ids().count();
     let conditions = [
@@ -283,6 +283,9 @@ fn format_declaration(declaration: &Declaration) -> String {
     }
     if declaration.runs_aggregator {
         text += ", may run an aggregator";
+    }
+    if declaration.assumes_no_aggregator {
+        text += ", a holder only while all aggregators have loopback addresses";
     }
     text
 }

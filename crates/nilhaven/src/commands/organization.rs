@@ -118,6 +118,7 @@ impl DeclarationOptions {
             import_identifiers: self.import_identifiers.or(previous.import_identifiers),
             table_capacity: self.table_capacity.or(previous.table_capacity),
             runs_aggregator: self.runs_aggregator.unwrap_or(previous.runs_aggregator),
+            assumes_no_aggregator: previous.assumes_no_aggregator && self.runs_aggregator.is_none(),
             shares_details: self.share_details.unwrap_or(previous.shares_details),
             holders: match self.holders {
                 Some(HolderChoice::Assigned) => None,
@@ -194,23 +195,25 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
             name,
             role,
             addresses,
-            mut declaration,
+            declaration,
         } => {
             let role = match role {
                 RoleName::Member => Role::Member,
                 RoleName::Aggregator => Role::Aggregator,
             };
             let exchange = Exchange::new(&step.exchange.exchange_directory);
+            let mut defaults = Declaration::default();
             if role == Role::Member && declaration.runs_aggregator.is_none() {
                 let is_terminal = std::io::stdout().is_terminal();
-                declaration.runs_aggregator = Some(assume_runs_aggregator(&exchange, is_terminal)?);
+                defaults.runs_aggregator = assume_runs_aggregator(&exchange, is_terminal)?;
+                defaults.assumes_no_aggregator = !defaults.runs_aggregator;
             }
             let profile = Profile {
                 consortium,
                 name,
                 role,
                 addresses,
-                declaration: declaration.apply_to(Declaration::default()),
+                declaration: declaration.apply_to(defaults),
             };
             exchange.check_name_available(&profile.name)?;
             Organization::create(&step.organization.organization_directory, profile)?;
@@ -256,7 +259,7 @@ fn assume_runs_aggregator(exchange: &Exchange, is_terminal: bool) -> anyhow::Res
     ensure!(!is_terminal, message);
     let is_local = exchange.has_only_loopback_aggregators();
     let assumption = if is_local {
-        "false is assumed, because all aggregators have loopback addresses"
+        "false is assumed, because all aggregators have loopback addresses, and only while they do"
     } else {
         "this member is nobody's holder until `nilhaven org declare --runs-aggregator false`"
     };

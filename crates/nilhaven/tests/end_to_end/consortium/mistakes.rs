@@ -131,3 +131,29 @@ fn a_restored_organization_directory_keeps_the_published_declaration() {
         (3, Some(9))
     );
 }
+
+#[test]
+fn an_omitted_declaration_on_one_machine_is_recorded_until_the_member_states_it() {
+    let root = tempfile::tempdir().unwrap();
+    let operators = Operators {
+        root: root.path().to_owned(),
+    };
+    for name in ["a0", "a1", "a2"] {
+        let options = format!("--name {name} --role aggregator --address 127.0.0.1:7400");
+        operators.run_command(name, &format!("org init --consortium local {options}"));
+    }
+    let exchange = nilhaven_setup::Exchange::new(root.path().join("exchange"));
+    for (arguments, is_assumed) in [
+        (
+            "org init --consortium local --name bank --role member",
+            true,
+        ),
+        ("org declare --identifiers-per-day 9", true),
+        ("org declare --runs-aggregator false", false),
+    ] {
+        operators.run_command("bank", arguments);
+        let enrolment = exchange.read_enrolment("bank").unwrap().statement;
+        assert!(!enrolment.declaration.runs_aggregator);
+        assert_eq!(enrolment.declaration.assumes_no_aggregator, is_assumed);
+    }
+}
