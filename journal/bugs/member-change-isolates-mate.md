@@ -20,7 +20,7 @@ removing one cheating member, and a newcomer's levels would still show as it imp
 **What remains.** A later absence can still isolate a member whose unit has changed. Keeping every earlier unit whole would end that, but the units of successive
 versions overlap until all members form one. Storing each pair's successor in the manifest would help only unaltered pairs, and nodes of 0.4.0 would compute other sums.
 
-`manifest assemble` names the members of both cases before anybody signs. With units as vertices and members as edges, they are the bridges of a graph.
+`manifest assemble` names the members of both cases before anybody signs, and an addition [needs their consent](addition-exposes-without-consent.md).
 
 **Tests.** `a_removal_applies_at_once_and_causes_no_incomplete_sum` and `newcomers_that_have_never_run_take_whole_former_units_out`.
 `testing/privacy-model/tests/versions.rs` solves the linear system of two versions under the production rule, and compares it with the named members.

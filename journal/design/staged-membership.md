@@ -24,7 +24,7 @@ Chains without an activation record no successors, so `--add` and every earlier 
 ## What it does not do
 
 - **Leavers** have no exact fix. The review names exactly the members that one removal exposes (36 random removals). The model also found that several removals together
-  isolate members that no review names, since it compares consecutive versions. That is a known issue.
+  isolated members that no review named. It now [solves the whole history](../bugs/review-misses-exposed-members.md).
 - **Holders.** The design review proposed making newcomers holders later, two in a version. They become holders at their activation instead, as with `--add`: a third state would
   need a further manifest version for every admission. An absent owner loses its cover only if newcomers displace all four of its holders of one kind.
 - **Being covered** is shown by `nilhaven status`, and is not enforced. An absent newcomer takes only its own group out of a sum, which is then a sum of the version before.
