@@ -5,6 +5,7 @@ The [known issues](../../docs/known-issues.md) list the reproduced bugs. Indepen
 | part | lead | evidence |
 |---|---|---|
 | tokens | An upgraded node gave 401 for valid tokens for 0.3 s. It had two siblings of 0.4.0, and all three ran on old directories. | seen once |
+| store | In a member of five, writes at healthy nodes failed for 6 s while one node's syncs took 1.5 s. | seen once. Six saves succeeded in a test with syncs of 1.8 s at the leader. |
 | store | With delays of 300 to 700 ms on a leader's links to its siblings, an expired report counted for 5 to 7 s. | four sums. By the code, Raft refuses the leader's expiry entry on such links, and a node notices a lag of 5 s only at its next lease, up to 3 s later. |
 | store | Restoring 30,000 retractions took 61 s on a current store, and 3 s on one that was behind. | seen once |
 | queries | Lookups that a sibling forwards pass admission control, while local ones are exempt. | read |

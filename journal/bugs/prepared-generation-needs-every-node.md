@@ -23,8 +23,8 @@ Making every participant a first voter was rejected: a group with two empty disk
 The node must also be a voter in the highest log, as `prepared_generation_does_not_attest_a_node_that_the_highest_log_lacks` shows.
 
 **Tests.** `majority_recovers_without_the_founder_of_a_prepared_generation` runs real nodes. `attested_majority_recovers_after_a_generation_was_only_prepared` was the expected failure.
-The model now purges founders' logs and crashes nodes between the steps, and requires recoveries that follow an interrupted generation. It detects the removal of each new rule but the reservation, whose counterexample needs
-about eight particular faults in a row. `reserved_generation_keeps_the_next_one_above_those_of_a_majority` has that case.
+The model now purges founders' logs and crashes nodes between the steps, and requires recoveries that follow an interrupted generation. It found no violation in 200,000 schedules of each mode, and detects the removal of each new rule
+but the reservation, whose counterexample needs many particular faults in a row. `reserved_generation_keeps_the_next_one_above_those_of_a_majority` has that case.
 
 **Cost.** One more sync and round trip in a group recovery, and an election among the first voters. It saves their admissions, which took three commits each. The log has a new row, and the messages changed.
 

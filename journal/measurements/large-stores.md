@@ -11,6 +11,7 @@ A release build of d14015a4 ran on 24 shared cores at load averages of 200 to 40
 | four imports of 5 million | 1,527 | 3,016 | 8 | 3.8 |
 | the sweep from 730 to 1,825 days | 1,063 | 2,118 | 0 | 2.4 |
 | four expiries a second afterwards, which failed most saves at 2 million | 49 | 98 | 0 | 1.0 |
+| a compaction | 263 | 525 | 0 | 1.4 |
 
 ## One identifier in 11 million reports that expire within 3 days, at a member of two nodes
 

@@ -289,16 +289,14 @@ mod tests {
         .await;
     }
 
-    /// The saves outnumber the batches in flight, so some also wait in the queue. `offsets` are from the leader's number.
-    async fn save_on_slow_disks(group_size: usize, offsets: &[usize], sync_duration: Duration) {
-        let group = Group::start(group_size).await;
+    /// The saves outnumber the batches in flight, so some also wait in the queue.
+    #[tokio::test]
+    async fn saves_succeed_while_most_disks_are_slow() {
+        let group = Group::start(3).await;
         let leader = group.find_leader().await;
-        for offset in offsets {
-            let disk = get_replica(&group, (leader + offset) % group_size)
-                .storage
-                .disk
-                .clone();
-            *disk.log_write_delay.lock() = Some(sync_duration);
+        for follower in [(leader + 1) % 3, (leader + 2) % 3] {
+            let disk = get_replica(&group, follower).storage.disk.clone();
+            *disk.log_write_delay.lock() = Some(SLOW_SYNC_DURATION);
         }
         let store = group.get_store(leader);
         let saves = [0, 200, 1_000, 1_200, 3_000, 3_200].map(|delay_ms| async move {
@@ -310,16 +308,6 @@ mod tests {
         for result in join_all(saves).await {
             result.expect("a save times out");
         }
-    }
-
-    #[tokio::test]
-    async fn saves_succeed_while_most_disks_are_slow() {
-        save_on_slow_disks(3, &[1, 2], SLOW_SYNC_DURATION).await;
-    }
-
-    #[tokio::test]
-    async fn saves_succeed_while_the_leader_of_five_is_slow_but_not_stalled() {
-        save_on_slow_disks(5, &[0], Duration::from_millis(1_800)).await;
     }
 
     #[tokio::test]

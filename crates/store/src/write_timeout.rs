@@ -48,16 +48,11 @@ async fn probe_extension(node: &Node) -> Duration {
             .call::<Duration>(peer, Request::SyncDuration, PROBE_TIMEOUT)
     };
     let replies = join_all(node.group.iter().map(probe)).await;
-    // An entry is applied only once the leader has synced it, whichever other disks have it.
-    let leader = (node.get_replica().ok()).and_then(|replica| replica.get_leader());
-    let leader_duration = (node.group.iter().zip(&replies))
-        .find_map(|(&peer, reply)| reply.ok().filter(|_| Some(peer) == leader));
     let mut durations = Vec::from_iter(replies.into_iter().flatten());
     durations.sort_unstable();
     let slowest_needed = durations.get(get_required_copy_count(node.group.len()) - 1);
     slowest_needed.map_or(Duration::ZERO, |&duration| {
-        (duration.max(leader_duration.unwrap_or_default())).min(MAX_EXPECTED_WRITE_DURATION)
-            * SYNCS_PER_WRITE
+        duration.min(MAX_EXPECTED_WRITE_DURATION) * SYNCS_PER_WRITE
     })
 }
 
