@@ -12,6 +12,7 @@ A release build of d14015a4 ran on 24 shared cores at load averages of 200 to 40
 | the sweep from 730 to 1,825 days | 1,063 | 2,118 | 0 | 2.4 |
 | four expiries a second afterwards, which failed most saves at 2 million | 49 | 98 | 0 | 1.0 |
 | a compaction | 263 | 525 | 0 | 1.4 |
+| the start of a sweep to 200 days, which expires a third of the reports | 350 | about 700 | 68 | over 5 |
 
 ## One identifier in 11 million reports that expire within 3 days, at a member of two nodes
 
@@ -26,8 +27,7 @@ Every other save was on that identifier.
 
 A group of two acknowledges nothing during a replacement, so that phase has no saves.
 
-**The bounds hold, and only imports failed saves.** One cause is [fixed](../bugs/import-delays-saves.md). The eight failures at 20 million were one pause of about 7 s, whose cause I did not find. Four minutes of samples of the nodes' system calls
-showed no sync or write over 0.4 s, but met no such pause. The engine's halt at four unflushed memtables remains a suspect.
+**The bounds hold.** Saves failed during imports, [behind the staged batches](../bugs/import-delays-saves.md), and [while shards were rebuilt](../bugs/shard-scan-stalls-writes.md). Both causes are fixed, but these runs were not repeated.
 
 ## An import's commit
 

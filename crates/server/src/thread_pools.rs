@@ -55,7 +55,7 @@ pub fn spawn_live_work(work: impl FnOnce() + Send + 'static) {
 /// Runs `compute` on a thread that yields to queries, and passes its output to `deliver`.
 ///
 /// Under a CPU quota the thread pauses anywhere in `compute`, which must therefore take no lock that a
-/// query waits for. It never pauses in `deliver`, or while it has the pool's queue locked.
+/// query or a write waits for. It never pauses in `deliver`, or while it has the pool's queue locked.
 pub fn spawn_bulk_work<T>(
     compute: impl FnOnce() -> T + Send + 'static,
     deliver: impl FnOnce(T) + Send + 'static,

@@ -58,7 +58,8 @@ pub struct ShardScan {
 }
 
 impl ShardScan {
-    /// Returns the levels of every live token, in no order, or `None` if the build has been cancelled. It blocks.
+    /// Returns the levels of every live token, in no order, or `None` if the build has been cancelled. It blocks,
+    /// and writes wait for it, so the thread must not have a lower priority than the store's.
     pub fn read_levels(&self) -> Option<Vec<(TokenHash, DayLevels)>> {
         self.state
             .upgrade()?

@@ -149,14 +149,25 @@ async fn build_shard(
     build: Box<ShardBuild>,
 ) -> anyhow::Result<(BuiltShard, ShardScan)> {
     let scan = store.begin_shard(build.buckets.clone()).await?;
-    let (sender, receiver) = oneshot::channel();
-    let scan_and_build = move || {
-        let levels = scan.read_levels().context("the scan was cancelled")?;
+    metrics::counter!("nilhaven_standby_shard_builds_total").increment(1);
+    let read_levels = move || (scan.read_levels(), scan);
+    let build_table = move |(levels, scan): (Option<Vec<_>>, _)| {
+        let levels = levels.context("the scan was cancelled")?;
         Ok((build.build_shard(&levels)?, scan))
     };
-    spawn_bulk_work(scan_and_build, move |result| drop(sender.send(result)));
-    metrics::counter!("nilhaven_standby_shard_builds_total").increment(1);
-    receiver.await?
+    read_then_compute(read_levels, build_table).await?
+}
+
+/// Runs only `compute` as bulk work. `read` holds locks that the store's writes need, which a thread
+/// that is paused or has a low priority would keep for seconds on a busy machine.
+async fn read_then_compute<I: Send + 'static, T: Send + 'static>(
+    read: impl FnOnce() -> I + Send + 'static,
+    compute: impl FnOnce(I) -> T + Send + 'static,
+) -> anyhow::Result<T> {
+    let input = tokio::task::spawn_blocking(read).await?;
+    let (sender, receiver) = oneshot::channel();
+    spawn_bulk_work(|| compute(input), |output| drop(sender.send(output)));
+    Ok(receiver.await?)
 }
 
 fn convert_changes(view: nilhaven_store::Changes) -> Changes {
@@ -176,5 +187,21 @@ fn convert_changes(view: nilhaven_store::Changes) -> Changes {
         is_scheduling: view.is_scheduling,
         max_report_age_days: view.max_report_age_days,
         changes: (view.changes).map(|changes| changes.into_iter().map(convert_change).collect()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::getpriority_process;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn store_is_read_at_the_priority_of_its_writes() {
+        let read_niceness = || getpriority_process(None).unwrap();
+        let add_thread_name =
+            |niceness| (niceness, std::thread::current().name().map(str::to_owned));
+        let result = read_then_compute(read_niceness, add_thread_name).await;
+        assert_eq!(result.unwrap(), (read_niceness(), Some("bulk".to_owned())));
     }
 }
