@@ -1,18 +1,25 @@
-# Clocks that were ahead for long stop the committee (open)
+# Clocks that were ahead for long stopped the committee
 
-**Found by** the author of the [watermark](../design/aggregator-recovery.md), a model, by reading.
+**Found by** the author of the [watermark](../design/aggregator-recovery.md), a model, by reading. The independent tester of the queries' leads, a model, showed it on real processes.
 
-**Symptom.** Most aggregators' clocks are ahead for so long that query IDs with their time are deleted. After the correction the watermark is ahead of the clock, and no acceptor votes until real time passes it.
+**Symptom.** With a retention period of 10 s, the aggregators' clocks were 60 s ahead for 90 s. After the correction no acceptor voted for 49 s. With the default period, an error of 3 hours that lasts over 4 stopped the committee for 2.
 
-**Why it stays.** The nodes cannot tell this history from one in which the clocks were right and then jumped back. There the IDs of the "current" time have been answered and deleted, and P2 and P7
-require refusing them. Only a record of each deleted ID separates them from new ones, and that grows without bound.
+**Cause.** Query IDs with the wrong time were deleted, so the watermark passed the real time. It cannot fall: those IDs have been answered, and only a record of each separates them from new ones.
 
-| option | result, on paper |
+**Fix.** Deletion also waits for the median of the times that the members have observed, which no jump of a clock advances, and which `confirm-time` moves after a real gap. Members now send it to every committee.
+Until they do, an acceptor uses its first reading of the clock. The log then holds the retention period plus the error. An earlier design was rejected because that can be a day, so the wait has a limit by size, not by time:
+with an index of 1 GiB, or under 1 GiB of free space, the oldest 64 seconds go at each step.
+
+| other option | result, on paper |
 |---|---|
-| expire intervals instead of everything below a watermark | A running node deletes such IDs only after the error has lasted for its own size plus the retention period. The corrected time is then inside the deleted interval. It would help only a committee that starts without values, and needs new disk and wire formats |
-| delete nothing beyond the time that the monotonic clock has verified | after the correction of clocks that were behind, values outlive the retention period by that error, without bound |
-| delete nothing beyond the time that most members have observed | It ends the outage. But after an unconfirmed gap of a day, with right clocks, a log then holds 25 hours instead of one: 65 GB and 10 GB of memory at 12,000 queries/s. A cap that is safe helps only errors below it |
+| expire intervals instead of everything below a watermark | The corrected time is inside the deleted interval. |
+| only the acceptor's own monotonic clock | A restart during the error ends the protection, and nothing ends the wait after clocks that were behind. |
 
-An operator who knows which history is true can empty the decision logs and the members' saved openings (`NilhavenWatermarkAhead` in `docs/operations.md`).
+**Cost.** Up to 1 GiB of index, and a longer opening of the log, while the times differ. Gateways still give 410 after the retention period.
 
-**Test.** `known_issue_clocks_that_were_ahead_for_long_stop_the_committee`, which is expected to fail.
+**What remains.** An error that spans more than about 100 million queries of one committee: 2.3 hours at 12,000 queries/s, or 28 hours at 1,000. The outage is then the excess. Bounded storage cannot avoid that.
+The same holds if the members observed or confirmed the wrong time.
+
+**Tests.** `clocks_that_were_ahead_for_long_do_not_stop_the_committee`, which was the expected failure, `long_clock_error_keeps_the_watermark_behind_the_real_time`,
+`members_time_limits_deletion_after_a_start_with_a_wrong_clock_until_it_is_confirmed`, `store_without_spare_capacity_deletes_only_its_oldest_buckets_beyond_the_observed_time` and
+`spare_capacity_follows_the_index_size_and_the_free_space`. What remains is `known_issue_a_clock_error_beyond_the_capacity_moves_the_watermark_past_the_real_time`.

@@ -107,4 +107,4 @@ abstains, so that the others can serve and members see the fault.
 
 - With fewer than t nodes voting or attested ([attestation](attestation.md)), recovery needs all n. An empty replacement stands in for a dead node,
   and counts as a bad disk.
-- If a majority of clocks stays ahead until IDs with the wrong time are deleted, the committee cannot vote until real time passes them.
+- If a majority of clocks stays ahead by [more than the log can hold](../bugs/long-clock-error-stops-committee.md), the committee cannot vote until real time passes them.

@@ -18,6 +18,7 @@ mod writer;
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::Path;
@@ -58,6 +59,10 @@ pub struct DiskOptions {
     pub max_queued_bytes: usize,
     /// The disk counts as full with less free space than this.
     pub min_free_bytes: u64,
+    /// Values that are past the retention period stay only while the disk has this much free space.
+    pub min_spare_disk_bytes: u64,
+    /// They also stay only while the whole index is smaller than this.
+    pub max_index_bytes: usize,
     /// Whether blocks that give an I/O error count as corrupt. Otherwise they fail the opening.
     pub skips_unreadable_blocks: bool,
 }
@@ -68,6 +73,8 @@ impl Default for DiskOptions {
             segment_bytes: 16 << 20,
             max_queued_bytes: 256 << 20,
             min_free_bytes: 1 << 20,
+            min_spare_disk_bytes: 1 << 30,
+            max_index_bytes: 1 << 30,
             skips_unreadable_blocks: false,
         }
     }
@@ -100,7 +107,9 @@ pub struct DiskStore {
     undamaged_position: Option<LogPosition>,
     next_offset: u64,
     last_sequence: Sequence,
-    max_queued_bytes: usize,
+    options: DiskOptions,
+    /// The sum of [`Bucket::count_bytes`] over `buckets`.
+    index_bytes: usize,
     sync_thread: Option<JoinHandle<()>>,
 }
 
@@ -168,6 +177,7 @@ impl DiskStore {
         Ok(Self {
             log,
             hasher,
+            index_bytes: count_index_bytes(&loaded.buckets),
             buckets: loaded.buckets,
             unsealed_buckets: VecDeque::new(),
             cache: RefCell::default(),
@@ -179,7 +189,7 @@ impl DiskStore {
             undamaged_position,
             next_offset: loaded.next_offset,
             last_sequence: 0,
-            max_queued_bytes: options.max_queued_bytes,
+            options,
             sync_thread: Some(sync_thread),
         })
     }
@@ -189,13 +199,12 @@ impl DiskStore {
         DecisionReader(Arc::clone(&self.log))
     }
 
-    /// Measures the store, in time proportional to the number of buckets.
+    /// Measures the store, in time proportional to the number of segments.
     pub fn get_usage(&self) -> Usage {
-        let memory_bytes = self.buckets.values().map(Bucket::count_bytes).sum();
         let state = self.log.state.lock();
         Usage {
             disk_bytes: state.segments.values().map(|segment| segment.length).sum(),
-            memory_bytes,
+            memory_bytes: self.index_bytes,
             queued_bytes: state.queued_bytes,
         }
     }
@@ -228,9 +237,9 @@ impl DiskStore {
         if state.has_failed {
             return Err(DecisionError::Failed);
         }
-        if state.queued_bytes >= self.max_queued_bytes {
+        if state.queued_bytes >= self.options.max_queued_bytes {
             return Err(DecisionError::QueueFull {
-                max_queued_bytes: self.max_queued_bytes,
+                max_queued_bytes: self.options.max_queued_bytes,
             });
         }
         state.queued_bytes += frame_bytes;
@@ -276,13 +285,17 @@ impl DiskStore {
         for (key, superseded_vote) in keys.zip(superseded_votes) {
             let (superseded_location, superseded_hash) = superseded_vote.unzip();
             let number = key.get_bucket();
-            let bucket = self.buckets.entry(number).or_default();
-            bucket.insert_key(
-                number,
-                self.hasher.hash_key(key),
-                location,
-                superseded_location,
-            )?;
+            let bucket = match self.buckets.entry(number) {
+                Entry::Occupied(entry) => {
+                    self.index_bytes -= entry.get().count_bytes();
+                    entry.into_mut()
+                }
+                Entry::Vacant(entry) => entry.insert(Bucket::default()),
+            };
+            let hash = self.hasher.hash_key(key);
+            let result = bucket.insert_key(number, hash, location, superseded_location);
+            self.index_bytes += bucket.count_bytes();
+            result?;
             bucket.digest ^= superseded_hash.unwrap_or(0) ^ hash_vote(key, proposal.ballot);
             if bucket.is_worth_sealing() && !self.unsealed_buckets.contains(&number) {
                 self.unsealed_buckets.push_back(number);
@@ -299,10 +312,16 @@ impl DiskStore {
             .saturating_sub(MAX_UNSEALED_BUCKETS);
         for number in self.unsealed_buckets.drain(..excess_count) {
             if let Some(bucket) = self.buckets.get_mut(&number) {
+                self.index_bytes -= bucket.count_bytes();
                 bucket.seal_slots();
+                self.index_bytes += bucket.count_bytes();
             }
         }
     }
+}
+
+fn count_index_bytes(buckets: &BTreeMap<u64, Bucket>) -> usize {
+    buckets.values().map(Bucket::count_bytes).sum()
 }
 
 impl DecisionStore for DiskStore {
@@ -353,12 +372,18 @@ impl DecisionStore for DiskStore {
         self.marks = marks;
         let live_buckets = self.buckets.split_off(&get_first_live_bucket(marks));
         let expired_buckets = std::mem::replace(&mut self.buckets, live_buckets);
+        self.index_bytes -= count_index_bytes(&expired_buckets);
         self.log.state.lock().expired_buckets.push(expired_buckets);
         Ok(self.last_sequence)
     }
 
     fn is_full(&self) -> io::Result<bool> {
         Ok(self.log.is_full()?)
+    }
+
+    fn has_spare_capacity(&self) -> bool {
+        let lacks_space = self.log.lacks_space(self.options.min_spare_disk_bytes);
+        self.index_bytes < self.options.max_index_bytes && matches!(lacks_space, Ok(false))
     }
 
     fn get_undamaged_position(&self) -> Option<LogPosition> {

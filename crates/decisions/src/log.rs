@@ -148,11 +148,14 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn is_full(&self) -> Result<bool, DecisionError> {
+        self.lacks_space(self.min_free_bytes)
+    }
+
+    pub fn lacks_space(&self, min_free_bytes: u64) -> Result<bool, DecisionError> {
         let usage = rustix::fs::statvfs(&self.directory).map_err(std::io::Error::from);
         let usage = usage.map_err(DecisionError::with_path(&self.directory))?;
         // A file system without a size reports no blocks at all.
-        Ok(usage.f_blocks > 0
-            && usage.f_bavail.saturating_mul(usage.f_frsize) < self.min_free_bytes)
+        Ok(usage.f_blocks > 0 && usage.f_bavail.saturating_mul(usage.f_frsize) < min_free_bytes)
     }
 
     /// Releases `state`, and wakes the sync thread if a commit is due.

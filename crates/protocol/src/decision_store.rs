@@ -153,6 +153,11 @@ pub trait DecisionStore {
         Ok(false)
     }
 
+    /// Returns whether memory and disk have room for values that are past the retention period.
+    fn has_spare_capacity(&self) -> bool {
+        self.is_full().is_ok_and(|is_full| !is_full)
+    }
+
     /// Returns the evidence last written, as far as it still holds. By default there is none.
     fn get_evidence(&self) -> DiskEvidence {
         DiskEvidence::default()

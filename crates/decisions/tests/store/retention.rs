@@ -190,3 +190,35 @@ fn full_disk_truncates_a_newest_segment_that_holds_only_marks() {
     assert_eq!(store.get_marks(), marks);
     assert_ne!(store.get_evidence().state, DiskState::Altered);
 }
+
+#[test]
+fn spare_capacity_follows_the_index_size_and_the_free_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = |min_spare_disk_bytes| {
+        let options = DiskOptions {
+            max_index_bytes: 100_000,
+            min_spare_disk_bytes,
+            ..DiskOptions::default()
+        };
+        DiskStore::open(directory.path(), options, drop).unwrap()
+    };
+    let mut store = open_store(0);
+    assert!(store.has_spare_capacity());
+    for second in 1..=20 {
+        let keys = (0..1000).map(|number| create_key(second * 1000, number));
+        store.append(&create_proposal(1, keys)).unwrap();
+    }
+    assert!(!store.has_spare_capacity());
+    drop(store);
+
+    let mut store = open_store(0);
+    assert!(!store.has_spare_capacity());
+    let marks = Marks {
+        epoch: 1,
+        watermark_ms: 19_000,
+    };
+    store.write_marks(marks).unwrap();
+    assert!(store.has_spare_capacity());
+    drop(store);
+    assert!(!open_store(u64::MAX).has_spare_capacity());
+}

@@ -57,6 +57,8 @@ pub(super) struct AcceptorQueue<S> {
     pub fence_requests: BTreeMap<(MemberId, u8), FenceRequest>,
     /// As of the last [`Self::release_votes`].
     pub synced_log: Option<SyncedLog>,
+    /// The last median of the members' observed times, and the local time of that reading.
+    pub members_time: Option<(u64, Micros)>,
     new_versions: Option<Versions<AggregatorSecrets>>,
     synced_sequence: Sequence,
     error: Option<io::Error>,
@@ -78,6 +80,7 @@ impl<S> Default for AcceptorQueue<S> {
             messages: Vec::new(),
             fence_requests: BTreeMap::new(),
             synced_log: None,
+            members_time: None,
             new_versions: None,
             synced_sequence: 0,
             error: None,
@@ -195,6 +198,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         if let Some(error) = self.error.take() {
             *self = Self {
                 unread_page_count: self.unread_page_count,
+                members_time: self.members_time,
                 ..Self::default()
             };
             events.push_back(AggregatorEvent::StoreFailed(error));
@@ -253,6 +257,9 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
             };
         if let Some(versions) = self.new_versions.take() {
             acceptor.set_versions(versions);
+        }
+        if let Some((unix_ms, read_at)) = self.members_time {
+            acceptor.set_members_time(unix_ms, read_at);
         }
         if std::mem::take(&mut self.has_new_attestation) {
             acceptor.attest_disk();

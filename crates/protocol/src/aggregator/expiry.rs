@@ -5,6 +5,9 @@
 //!
 //! A wall clock that is ahead must not shorten the retention period. A bucket is therefore deleted only once
 //! the monotonic clock shows its age too: by the time since an earlier horizon, or since its first write.
+//!
+//! Nor may it move the watermark past the real time, which would stop the committee after the correction. While the
+//! store has spare capacity, deletion therefore also waits for the *observed time*, which no jump of a clock advances.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +15,8 @@ use crate::decision_store::DecisionStore;
 
 /// The horizon rises at most this many times as fast as the monotonic clock.
 const MAX_HORIZON_SPEED: u64 = 2;
+/// How many buckets one step deletes ahead of the observed time, if the store has no spare capacity.
+const MAX_EVICTED_BUCKETS: usize = 64;
 
 pub(super) struct Expiry {
     /// No bucket that ends after this time is deleted.
@@ -20,6 +25,8 @@ pub(super) struct Expiry {
     verified_horizon_ms: Option<u64>,
     /// When this run first wrote to each bucket. This and the following are on the monotonic clock.
     first_writes_ms: BTreeMap<u64, u64>,
+    /// A Unix time that counts as observed, and when it was read: the members', or else this run's first.
+    observation_ms: Option<(u64, u64)>,
     started_at_ms: u64,
     advanced_at_ms: u64,
 }
@@ -30,6 +37,7 @@ impl Expiry {
             horizon_ms: None,
             verified_horizon_ms: None,
             first_writes_ms: BTreeMap::new(),
+            observation_ms: None,
             started_at_ms: now_ms,
             advanced_at_ms: now_ms,
         }
@@ -40,6 +48,11 @@ impl Expiry {
         for bucket in buckets {
             self.first_writes_ms.entry(bucket).or_insert(now_ms);
         }
+    }
+
+    /// Takes the median of the times that the members have observed. Their `confirm-time` moves it after a real gap.
+    pub fn set_members_time(&mut self, unix_ms: u64, now_ms: u64) {
+        self.observation_ms = Some((unix_ms, now_ms));
     }
 
     /// Moves the horizon towards `unix_ms - retention_ms`, and returns the watermark that deletes
@@ -79,8 +92,18 @@ impl Expiry {
             let recent = writes.find(|(_, written_at_ms)| is_recent(**written_at_ms));
             recent.map_or(u64::MAX, |(bucket, _)| bucket * 1000)
         };
+        let (origin_ms, read_at_ms) = *self.observation_ms.get_or_insert((unix_ms, now_ms));
         let end_ms = horizon_ms.min(retained_from_ms.max(self.verified_horizon_ms?));
-        let bucket = store.find_last_bucket_before(end_ms / 1000)?;
+        // The buckets that only the observed time retains can be many.
+        self.first_writes_ms = self.first_writes_ms.split_off(&(end_ms / 1000));
+
+        let observed_ms = origin_ms.saturating_add(now_ms.saturating_sub(read_at_ms));
+        let mut end_bucket = observed_ms.saturating_sub(retention_ms) / 1000;
+        if end_bucket < end_ms / 1000 && !store.has_spare_capacity() {
+            let oldest = store.list_bucket_digests(0, MAX_EVICTED_BUCKETS);
+            end_bucket = end_bucket.max(oldest.last()?.bucket + 1);
+        }
+        let bucket = store.find_last_bucket_before(end_bucket.min(end_ms / 1000))?;
         Some((bucket + 1) * 1000)
     }
 }
@@ -232,6 +255,70 @@ mod tests {
         let watermark_ms =
             Expiry::new(0).advance_horizon(&store, NOW_MS + 5 * HOUR_MS, HOUR_MS, HOUR_MS);
         assert_eq!(watermark_ms, Some(NOW_MS + 2 * HOUR_MS));
+    }
+
+    /// Stores an ID each minute for 12 hours, while the clock is 8 hours ahead from the second minute on.
+    /// Returns the store, and the real time at the end.
+    fn run_long_clock_error(
+        expiry: &mut Expiry,
+        max_bucket_count: Option<usize>,
+    ) -> (MemoryStore, u64) {
+        let (mut store, mut timestamps_ms) = (create_store(&[]), Vec::new());
+        for now_ms in (0..=12 * HOUR_MS).step_by(60_000) {
+            let unix_ms = NOW_MS + now_ms + if now_ms > 0 { 8 * HOUR_MS } else { 0 };
+            timestamps_ms.push(unix_ms);
+            expiry.observe_writes([unix_ms / 1000], now_ms);
+            let mut marks = store.get_marks();
+            store = create_store(&timestamps_ms);
+            store.max_bucket_count = max_bucket_count;
+            store.write_marks(marks).unwrap();
+            if let Some(watermark_ms) = expiry.advance_horizon(&store, unix_ms, HOUR_MS, now_ms) {
+                marks.watermark_ms = watermark_ms;
+                store.write_marks(marks).unwrap();
+            }
+        }
+        (store, NOW_MS + 12 * HOUR_MS)
+    }
+
+    #[test]
+    fn long_clock_error_keeps_the_watermark_behind_the_real_time() {
+        let (store, real_ms) = run_long_clock_error(&mut Expiry::new(0), None);
+        assert_eq!(
+            store.get_marks().watermark_ms,
+            real_ms - HOUR_MS - 60_000 + 1000
+        );
+    }
+
+    #[test]
+    fn store_without_spare_capacity_deletes_only_its_oldest_buckets_beyond_the_observed_time() {
+        let (store, _) = run_long_clock_error(&mut Expiry::new(0), Some(300));
+        let bucket_count = store.get_bucket_digests().len();
+        assert!(
+            (300 - MAX_EVICTED_BUCKETS..300).contains(&bucket_count),
+            "{bucket_count} buckets"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "current IDs are expired")]
+    fn known_issue_a_clock_error_beyond_the_capacity_moves_the_watermark_past_the_real_time() {
+        let (store, real_ms) = run_long_clock_error(&mut Expiry::new(0), Some(300));
+        let watermark_ms = store.get_marks().watermark_ms;
+        assert!(watermark_ms <= real_ms, "current IDs are expired");
+    }
+
+    #[test]
+    fn members_time_limits_deletion_after_a_start_with_a_wrong_clock_until_it_is_confirmed() {
+        let wrong_ms = NOW_MS + 8 * HOUR_MS;
+        let (mut expiry, store) = (Expiry::new(0), create_store(&[wrong_ms]));
+        expiry.set_members_time(NOW_MS, 0);
+        let end_ms = wrong_ms + 2 * HOUR_MS;
+        assert_eq!(run_clock(&mut expiry, &store, wrong_ms..end_ms), None);
+        expiry.set_members_time(end_ms, 2 * HOUR_MS);
+        assert_eq!(
+            run_clock(&mut expiry, &store, end_ms..end_ms + 1000),
+            Some(wrong_ms + 1000)
+        );
     }
 
     #[test]

@@ -161,22 +161,3 @@ fn known_issue_an_aggregator_keeps_its_peers_in_recovery() {
     });
     assert_verdicts_resume(&mut cluster);
 }
-
-#[test]
-#[should_panic(expected = "a new query ID gets no quorum")]
-fn known_issue_clocks_that_were_ahead_for_long_stop_the_committee() {
-    let mut cluster = start_cluster(1, 10);
-    A.iter()
-        .for_each(|&node| cluster.set_clock_offset(node, 120_000));
-    cluster.run_for(100 * SECOND);
-    let early_request = Request::new(0, cluster.get_unix_ms() + 120_000, 0);
-    run_ballot_on(&mut cluster, A[0], early_request, &A);
-    assert_quorums(&cluster, early_request, 1);
-    cluster.run_for(30 * SECOND);
-    A.iter().for_each(|&node| cluster.set_clock_offset(node, 0));
-    cluster.run_for(20 * SECOND);
-    let request = create_request(&cluster, 0);
-    run_ballot_on(&mut cluster, A[0], request, &A);
-    let quorum_count = cluster.checker.count_quorums(&request.key);
-    assert!(quorum_count == 1, "a new query ID gets no quorum");
-}

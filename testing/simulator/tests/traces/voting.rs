@@ -81,3 +81,21 @@ fn a_jump_of_every_clock_causes_no_lasting_outage() {
     run_ballot_on(&mut cluster, A[0], request, &A);
     assert_quorums(&cluster, request, 1);
 }
+
+#[test]
+fn clocks_that_were_ahead_for_long_do_not_stop_the_committee() {
+    let mut cluster = start_cluster(1, 10);
+    A.iter()
+        .for_each(|&node| cluster.set_clock_offset(node, 120_000));
+    cluster.run_for(100 * SECOND);
+    let early_request = Request::new(0, cluster.get_unix_ms() + 120_000, 0);
+    run_ballot_on(&mut cluster, A[0], early_request, &A);
+    assert_quorums(&cluster, early_request, 1);
+    cluster.run_for(30 * SECOND);
+    A.iter().for_each(|&node| cluster.set_clock_offset(node, 0));
+    cluster.run_for(20 * SECOND);
+    let request = create_request(&cluster, 0);
+    run_ballot_on(&mut cluster, A[0], request, &A);
+    let quorum_count = cluster.checker.count_quorums(&request.key);
+    assert!(quorum_count == 1, "a new query ID gets no quorum");
+}
