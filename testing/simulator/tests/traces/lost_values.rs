@@ -480,3 +480,45 @@ fn known_issue_two_members_that_feign_a_loss_stop_the_queries_of_all() {
     cluster.run_for(2 * SECOND);
     assert_answer_is_retained(&mut cluster, request);
 }
+
+#[test]
+fn added_committee_reopens_no_id_whose_loss_the_gateway_has_yet_to_date_or_to_see() {
+    for has_rebooted in [true, false] {
+        let scenario = Scenario {
+            mode: Mode::System,
+            aggregator_count: 3,
+            committee_count: 2,
+            retention_s: 3600,
+        };
+        let mut cluster = Cluster::new(scenario, 1);
+        cluster.run_for(5 * SECOND);
+        let request = (0..)
+            .map(|serial| Request::new(QUERIER.0, cluster.get_unix_ms(), serial))
+            .find(|request| (request.key).select_committee(cluster.fixture.get_manifest(2)) == 1)
+            .unwrap();
+        get_sums(run_request(&mut cluster, request));
+        cluster.run_for(3 * SECOND);
+
+        drop_loss_reports(&mut cluster);
+        let gateways = cluster.list_member_nodes(QUERIER);
+        if has_rebooted {
+            restart_querier(&mut cluster, UnsyncedLost);
+        } else {
+            let gateways = gateways.clone();
+            cluster.hold_frames(move |frame| {
+                A.contains(&frame.sender) && gateways.contains(&frame.receiver)
+            });
+        }
+        restart_together(&mut cluster, &A[..3], Replaced);
+        for node in cluster.list_nodes() {
+            cluster.install_manifest(node, 2);
+        }
+        assert_no_second_value(&mut cluster, request, 15 * SECOND);
+
+        cluster.drop_held_frames();
+        cluster.hold_frames(|_| false);
+        cluster.run_for(5 * SECOND);
+        gateways.iter().for_each(|&node| cluster.confirm_time(node));
+        assert_request_expires(&mut cluster, request);
+    }
+}

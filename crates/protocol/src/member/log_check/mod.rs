@@ -4,6 +4,7 @@
 //! may have lost values, every ID that may have been used until then is *suspect*: it gets its existing value, but
 //! never a new one. See `journal/design/lost-decision-logs.md`.
 
+mod added_committees;
 mod continuity;
 mod idle_links;
 mod own_ids;
@@ -19,6 +20,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::added_committees::count_older_committees;
 use self::continuity::{Continuity, Loss};
 use self::idle_links::LinkState;
 use self::own_ids::{OwnIds, ProcessRecord};
@@ -176,6 +178,8 @@ pub(super) struct LogCheck {
     lead_heard_at: BTreeMap<u8, Micros>,
     /// The last reading of the committee's clock, and its local time, at the last status of each admitted run.
     heard: BTreeMap<AggregatorAddress, (u64, Micros)>,
+    /// [`Self::read_at`] at the first status of each committee that had no log. See [`added_committees`].
+    first_heard_at: BTreeMap<u8, Micros>,
     /// The local time of the last reading.
     read_at: Micros,
     links: BTreeMap<AggregatorAddress, LinkState>,
@@ -325,13 +329,9 @@ impl LogCheck {
         let Some(history) = &status.history else {
             return;
         };
-        // A handover cannot give an added committee the values that an older one has lost.
-        let mut new_log = CommitteeLog::default();
-        (self.committees.range(..acceptor.committee))
-            .for_each(|(_, older)| new_log.suspects.merge(&older.suspects));
         let lacks_siblings = self.lacks_siblings();
         let heard = self.find_majority_heard(acceptor.committee, aggregator_count);
-        let log = self.committees.entry(acceptor.committee).or_insert(new_log);
+        let log = self.committees.entry(acceptor.committee).or_default();
         if lacks_siblings {
             log.continuity.mark_positions_outdated(&BTreeSet::new());
         }

@@ -35,7 +35,7 @@ pub(super) struct ClockDatedIds {
 }
 
 impl ClockDatedIds {
-    fn raise_end(&mut self, end_ms: u64, unix_ms: u64) {
+    pub fn raise_end(&mut self, end_ms: u64, unix_ms: u64) {
         if end_ms > self.end_ms {
             (self.end_ms, self.max_lead_ms) = (end_ms, end_ms.saturating_sub(unix_ms));
         }

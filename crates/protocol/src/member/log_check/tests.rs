@@ -288,6 +288,13 @@ fn added_committee_inherits_the_lost_ids_of_older_ones() {
         committee: 1,
         aggregator: 0,
     };
+    // Only statuses that follow the handover show every restart before it.
+    for aggregator in 0..2 {
+        assert!(!scenario.check.try_inherit_suspects(1, 1, 3));
+        scenario.run_clock(NOW_S + 71, 1);
+        scenario.start_run(aggregator, 3);
+    }
+    assert!(scenario.check.try_inherit_suspects(1, 1, 3));
     assert!(scenario.check.check_status(added, &status, 3, 0));
     let query_id = QueryKey::create_first_in_bucket(NOW_S).query_id;
     assert_eq!(
@@ -583,6 +590,24 @@ fn record_from_a_snapshot_makes_the_ids_until_the_restart_suspect() {
         let expected = [Err(Rejection::Expired), Ok(())];
         assert_eq!(results, expected, "{node_count} nodes, final: {is_final}");
     }
+}
+
+/// The inputs are those of the final record above, where the ID has had an answer.
+#[test]
+#[should_panic(expected = "an unused ID has expired")]
+fn known_issue_a_clean_shutdown_and_reboot_of_every_machine_expires_unused_ids() {
+    let mut scenario = Scenario::start();
+    scenario.check.is_stopped = true;
+    let mut record = scenario.check.create_record(scenario.now);
+    record.mark_time_gap();
+    scenario.check = LogCheck::from_record(record, 0, 1);
+    scenario.add_restart(2, [Some((1, 10)); 3], true);
+    scenario.start_run(0, 2);
+    scenario.run_clock(NOW_S + 210, 2);
+    assert!(
+        scenario.check_id(NOW_S + 200) != Err(Rejection::Expired),
+        "an unused ID has expired"
+    );
 }
 
 #[test]
