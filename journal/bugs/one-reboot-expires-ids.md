@@ -23,6 +23,18 @@ Siblings announce their idle positions, and a node takes them over when that sib
 
 Release 0.6.0 answers in both, and so answers twice in the second. Trusting an attestation would end the 410 at that price. The client can send the query under a new ID, so the refusal was kept.
 
+The same holds after a clean shutdown and reboot of most aggregators and all of a member's nodes. A [snapshot of the stopped machines](snapshot-of-everything-answers-again.md), which is restored after they have run again,
+gives the same disks and clocks. `known_issue_a_clean_shutdown_and_reboot_of_every_machine_expires_unused_ids` and `record_from_a_snapshot_makes_the_ids_until_the_restart_suspect` have one input, and need opposite results.
+These ways to separate the histories fail on paper:
+
+| evidence | counterexample |
+|---|---|
+| a record of the clean shutdown, on either side | The snapshot has it too. |
+| only IDs from after the shutdown are suspect | The hidden run can answer an earlier ID for the first time. |
+| an aggregator that stayed up | The others can have been attested and have served while it was cut off. |
+| members that stayed up, and saw no other run | Fewer than k others exclude a hidden verdict, but not a final refusal, which a later verdict would contradict. |
+| a counter outside the disk, as in a TPM | It would work, but needs hardware that nodes do not require, and that a virtual machine's snapshot does not include. |
+
 **A related false alarm.** A developer of the gateways, a model, saw a returning node make its siblings refuse new IDs for 1 s, in 1 of 10 phases of a simulator trace. By reading, a restart that only the last
 aggregator's history had was dated by the time of its sighting. It is now dated by its age. The original trace then passed in 10 of 10 phases, although other changes had redrawn them.
 

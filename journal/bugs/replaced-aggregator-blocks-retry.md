@@ -11,6 +11,7 @@
 | recovery transfers each value's share | the helpers would have to blind their parts for every value, and the log would have to store shares |
 | each peer sends the earlier seeds that it shared with the predecessor | works, since the newcomer learns no more than its predecessor knew. It needs a message and a file for secrets, which no node sends or writes today, and helps only if every such peer was reached before the failure |
 | members encrypt their earlier seeds for the newcomer in the manifest | needs a new manifest format, which nodes of 0.4.0 refuse |
+| each member sends its earlier seeds on its link | needs no file, but every member in the sum must be up. A member cannot tell when the last value of a version has expired, so it would give them to a node that the signed manifest does not name for ever. A wrong seed would change a retry's sums |
 
 None was built: each moves key material, to spare retries of one hour a provisional refusal during a second fault.
 

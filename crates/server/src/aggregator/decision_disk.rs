@@ -141,4 +141,14 @@ mod tests {
             assert_eq!(failure_count, expected_failure_count, "{peer_states:?}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "votes that no peer can restore are dropped")]
+    fn known_issue_read_errors_at_most_nodes_drop_votes_after_5_minutes() {
+        let failure_count = 600 / REOPEN_DELAY.as_secs() as u32;
+        assert!(
+            !can_skip_blocks(failure_count, &[Some(true), Some(false)], 2),
+            "votes that no peer can restore are dropped"
+        );
+    }
 }
