@@ -35,6 +35,9 @@ struct Arguments {
     /// Queries per proposal.
     #[arg(long, default_value_t = 10)]
     batch_size: u64,
+    /// Writes every hundredth proposal again under a higher ballot, as a takeover does.
+    #[arg(long)]
+    takeovers: bool,
     /// Measures commit latency and CPU time instead, by writing in real time.
     #[arg(long)]
     paced: bool,
@@ -192,6 +195,11 @@ fn measure_capacity(
         let cpu_time = read_thread_cpu_time();
         measure_call(&mut samples, || store.append(&proposal))?;
         cpu_samples.push(read_thread_cpu_time() - cpu_time);
+        if arguments.takeovers && proposal.ballot.round.is_multiple_of(100) {
+            let mut repeated = proposal;
+            repeated.ballot.round += 1;
+            store.append(&repeated)?;
+        }
     }
     print_percentiles("append", samples);
     print_percentiles("append, CPU time", cpu_samples);

@@ -3,8 +3,10 @@
 //! New slots go into a hash table, where a lookup touches one or two cache lines. *Sealing* moves
 //! them into a sorted array, which needs about half the memory.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
+use foldhash::HashSet;
 use hashbrown::HashTable;
 use nilhaven_protocol::query::QueryKey;
 use smallvec::SmallVec;
@@ -26,7 +28,7 @@ const MIN_SEALED_SLOTS: usize = 256;
 pub(crate) struct KeyHasher(foldhash::quality::RandomState);
 
 /// The hash bits of a slot.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct KeyHash(u64);
 
 impl KeyHasher {
@@ -126,17 +128,16 @@ impl Bucket {
         self.unsealed.len() + self.runs.iter().map(Vec::len).sum::<usize>()
     }
 
-    /// Returns each hash that has several slots in one run, with its records, oldest first.
-    pub fn list_repeated_hashes(&self) -> impl Iterator<Item = (KeyHash, Vec<Location>)> {
-        let groups = self
-            .runs
-            .iter()
-            .flat_map(|run| run.chunk_by(|a, b| a ^ b <= RECORD_MASK));
-        groups.filter(|slots| slots.len() > 1).map(|slots| {
-            let mut locations: Vec<_> = slots.iter().map(|slot| self.get_location(*slot)).collect();
-            locations.dedup();
-            (KeyHash(slots[0] & !RECORD_MASK), locations)
-        })
+    /// Returns the hashes that have several slots in one run, and the records of those slots, once each and oldest first.
+    pub fn find_repeated_hashes(&self) -> (HashSet<KeyHash>, Vec<Location>) {
+        let (mut hashes, mut indices) = (HashSet::default(), BTreeSet::new());
+        let groups = (self.runs.iter()).flat_map(|run| run.chunk_by(|a, b| a ^ b <= RECORD_MASK));
+        for slots in groups.filter(|slots| slots.len() > 1) {
+            hashes.insert(KeyHash(slots[0] & !RECORD_MASK));
+            indices.extend(slots.iter().map(|slot| slot & RECORD_MASK));
+        }
+        let locations = indices.into_iter().map(|index| self.get_location(index));
+        (hashes, locations.collect())
     }
 
     pub fn count_bytes(&self) -> usize {

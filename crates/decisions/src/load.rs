@@ -9,13 +9,14 @@ use std::path::Path;
 use std::thread;
 
 use nilhaven_protocol::decision_store::{LogMetadata, hash_vote};
+use nilhaven_protocol::value::Proposal;
 use rustix::fs::{Advice, fadvise};
 
 use crate::DecisionError;
 use crate::bucket::{Bucket, BucketBuilder, KeyHasher};
 use crate::format::{
-    FORMAT_VERSION, FrameParser, HEADER_BYTES, StoredProposal, decode_header, get_segment_path,
-    parse_segment_name,
+    FORMAT_VERSION, FrameParser, HEADER_BYTES, Location, StoredProposal, decode_header,
+    get_segment_path, parse_segment_name,
 };
 use crate::log::{Log, RecordReader, Segment, Summary, get_first_live_bucket};
 use crate::marker::{DamagedSegment, HEADER_DIGEST, Integrity, LogPrefix};
@@ -123,7 +124,9 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
         .collect();
     let buckets = map_in_parallel(live_parts, |(number, parts)| {
         let mut bucket = BucketBuilder::join_parts(number, parts)?;
-        bucket.digest ^= hash_superseded_votes(log, hasher, number, &bucket)?;
+        let mut reader = RecordReader::new(log);
+        let read_proposal = |location| Ok(reader.read_proposal(location)?.proposal);
+        bucket.digest ^= hash_superseded_votes(hasher, number, &bucket, read_proposal)?;
         Ok((number, bucket))
     })?;
     Ok(LoadedLog {
@@ -255,24 +258,23 @@ fn scan_segment(
 }
 
 /// Returns the XOR of the hashes of those votes in bucket `number` that a later record replaces.
+/// It reads each record at most once, since a takeover repeats every key of a large proposal.
 fn hash_superseded_votes(
-    log: &Log,
     hasher: &KeyHasher,
     number: u64,
     bucket: &Bucket,
+    mut read_proposal: impl FnMut(Location) -> Result<Proposal, DecisionError>,
 ) -> Result<u64, DecisionError> {
-    let mut reader = RecordReader::new(log);
-    let mut digest = 0;
-    for (hash, locations) in bucket.list_repeated_hashes() {
-        let mut ballots = BTreeMap::new();
-        for location in locations {
-            let proposal = reader.read_proposal(location)?.proposal;
-            let keys = proposal.entries.iter().map(|entry| entry.key);
-            for key in keys.filter(|key| key.get_bucket() == number && hasher.hash_key(key) == hash)
+    let (hashes, locations) = bucket.find_repeated_hashes();
+    let (mut ballots, mut digest) = (foldhash::HashMap::default(), 0);
+    for location in locations {
+        let proposal = read_proposal(location)?;
+        for key in proposal.entries.iter().map(|entry| entry.key) {
+            if key.get_bucket() == number
+                && hashes.contains(&hasher.hash_key(&key))
+                && let Some(superseded) = ballots.insert(key, proposal.ballot)
             {
-                if let Some(superseded) = ballots.insert(key, proposal.ballot) {
-                    digest ^= hash_vote(&key, superseded);
-                }
+                digest ^= hash_vote(&key, superseded);
             }
         }
     }
@@ -300,4 +302,59 @@ fn map_in_parallel<T: Send, U: Send>(
             .flat_map(|thread| thread.join().expect("a load thread panicked"))
             .collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nilhaven_manifest::MemberId;
+    use nilhaven_protocol::query::{Fingerprint, QueryKey};
+    use nilhaven_protocol::value::{Ballot, Basis, Entry};
+
+    use super::*;
+
+    #[test]
+    fn repeated_proposal_is_read_once_for_all_its_superseded_votes() {
+        let keys = (0..500).map(|number| QueryKey {
+            member: MemberId(number),
+            ..QueryKey::create_first_in_bucket(1)
+        });
+        let create_entry = |key| Entry {
+            key,
+            fingerprint: Fingerprint([0; 16]),
+            masked_sums: Default::default(),
+        };
+        let create_proposal = |round| Proposal {
+            ballot: Ballot {
+                round,
+                ..Ballot::default()
+            },
+            basis: Arc::new(Basis {
+                manifest_version: 1,
+                scoring: None,
+            }),
+            entries: keys.clone().map(create_entry).collect(),
+        };
+        let (hasher, mut builder) = (KeyHasher::default(), BucketBuilder::default());
+        let mut expected_digest = 0;
+        for offset in 0..3 {
+            let (ballot, location) = (
+                create_proposal(offset).ballot,
+                Location { offset, length: 1 },
+            );
+            for key in keys.clone() {
+                let hash = hash_vote(&key, ballot);
+                (builder.add_vote(1, hasher.hash_key(&key), hash, location)).unwrap();
+                expected_digest ^= if offset < 2 { hash } else { 0 };
+            }
+        }
+        let bucket = BucketBuilder::join_parts(1, vec![builder]).unwrap();
+        let mut read_count = 0;
+        let digest = hash_superseded_votes(&hasher, 1, &bucket, |location| {
+            read_count += 1;
+            Ok(create_proposal(location.offset))
+        });
+        assert_eq!((digest.unwrap(), read_count), (expected_digest, 3));
+    }
 }
