@@ -19,14 +19,28 @@ A trace showed that an owner without any holders still answered under its old ke
 | Refuse them once any holder of each kind has left | The same after a join that moves holders, or an absent owner loses its cover. |
 | Answer with another flag | The difference from a cover shows whether the member flags. |
 | **Refuse them once one version removes all holders of one kind** | Removed holders drop their tables, so no cover needs those keys. It follows from the manifest chain alone, and coordinators apply the same rule. |
-| Refuse them once a majority of relays has chosen newer tables | Closes the rest. It needs a field in the relays' status and a grace period for leases. Not built. |
+| **Also refuse them 6 s after a majority of relays has chosen newer tables** | Covers partial changes. Each relay names its choice with each status, and one relay can neither raise nor hold back the floor. The 6 s let other coordinators' leases end. |
 
-After partial changes of holders, however many, the attack remains: `known_issue_flag_keys_outlast_a_partial_change_of_holders`.
+A node that starts with the version waits no 6 s, so that a restart gives no further time. A wrong floor would cost no answer: the member declines, and is covered from the older tables.
+The message is not sent under version 1, and is otherwise 2 bytes every 3.5 s for each node and relay.
+
+**Tests.** `flag_keys_below_the_floor_are_refused`, `every_node_drops_flag_keys_once_no_plan_uses_them_and_again_after_a_restart`, `flag_keys_stay_while_the_owner_has_published_no_newer_tables` and those of `flag_key_floor.rs`.
+
+**What remains.** Until the owner has rebuilt its tables, its cover needs the old keys: `known_issue_flag_keys_outlast_a_partial_change_of_holders`, whose owner never rebuilds. The floor is not stored,
+so a restarted node lacks it until a majority of relays has chosen tables of its member.
 
 ## A smaller loss
 
 `flag_key_versions` shows every member when an owner that was absent during a manifest change returns. Any querier can attribute a change at that moment to it,
-as only holders could before. The threat model now says so. A salted commitment for each member would hide the list, at the cost of bytes in every batch.
+as only holders could before. `known_issue_a_batch_shows_every_member_whose_tables_precede_the_manifest` shows it. These options were worked out on paper, and none was built.
+
+| option | result |
+|---|---|
+| A salted commitment for each member | The digest must bind every member's key version, so each recipient needs all commitments. At 16 bytes, that adds 640 bytes to each of 40 copies of a batch, as much as 20 tokens, and 3.2 KB with 200 members. |
+| A Merkle root, with a path for each recipient | 16 (1 + log2 n) bytes and a salt for the recipient, and as many for each owner that it covers. But each copy is then another message, and acceptors need the root. |
+| Either, only while some tables are older than the manifest | The change of size would show the return of the last such member, though not its name. |
+
+Each changes the size of batches, on which the schedule's timing tests depend, and there was no time to repeat those. It stays open. The verdict's count of live members shows the same moment without the name.
 
 ## What held
 

@@ -13,4 +13,5 @@ had isolated it without the new version. Levels change, so a second exposure cou
 
 **Tests.** `two_that_remain_of_an_activated_group_are_named_as_exposed_to_each_other`. `the_reviews_of_a_history_name_exactly_the_members_that_it_exposes` was an expected failure, and now compares 40 random histories with the model's own solver.
 
-**Cost.** The review's time grows with the square of the member count, times the number of versions that changed cohorts.
+**Cost.** The review's time grows with the square of the member count, times the number of versions that changed cohorts. With 200 members and 12 such versions, `manifest draft` took 0.5 s of CPU time and
+`manifest verify` 2.0 s, in one run of a development build.

@@ -12,9 +12,11 @@ majority, recovered and read by every coordinator. A cover needs a minimum, so n
 | Aggregators exchange the pings that they have seen | A second replication, and an aggregator could invent an approval. |
 | Also delete the pings and `member-approvals.json` | Not done. A node outside committee 0 stores no minimums, so after a restart it would apply no former cohorts until committee 0 answers. Minimums of release 0.5.0 name no hash either. |
 | Score under a version only once its minimum is stored | Not done: every new version would stop all members while committee 0 is down. |
+| The same, only for a version that needed an approval | Not built. Only the leader knows that the minimum is stored, and its siblings would learn it with the relays' next status, up to 3.5 s later. Gateways use a version after 3 s, so every approved version would cause refusals, and one during an outage of committee 0 would stop all queries. |
 
 **What remains.** A member can score under a version before its leader has stored the new minimum. If it then stops, an aggregator that has also missed all its pings knows only the previous approval.
 That takes a crash within one round trip of the approval, or a leader that reaches no majority of committee 0 for the whole time.
+It exposes something only if a further version then reverts a regrouping while the member is down: the member is covered under cohorts that it had approved before.
 
 **Review.** The independent reviewer of the design, a model, asked about an owner that is down across the upgrade, and one without holders. The first has a minimum without a hash, for which the earlier
 inference applies. The second signs a withdrawal, which has the hash too.

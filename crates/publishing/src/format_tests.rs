@@ -193,6 +193,7 @@ fn standby_frames_match_the_version_5_fixture() {
         RelayMessage::Epochs(announcement.clone()),
         RelayMessage::OutdatedVersions([(holder, id)].into()),
         RelayMessage::Planned(true),
+        RelayMessage::ChosenManifestVersion(2),
     ];
     let peer_messages = [
         PeerMessage::Read {

@@ -145,6 +145,9 @@ pub(crate) enum RelayMessage {
     OutdatedVersions(VersionSet),
     /// Whether the sender's cover plan has the receiver as a holder of every owner that it can hold.
     Planned(bool),
+    /// The manifest version of the receiver's tables that the sender has chosen. It precedes each
+    /// [`Self::Status`], unless that version is 1 or there is none.
+    ChosenManifestVersion(u32),
 }
 
 /// Between the nodes of one member.

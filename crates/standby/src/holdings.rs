@@ -11,6 +11,8 @@ use crate::{HeldVersion, HolderKind, VersionId};
 #[derive(Clone, Debug, Default)]
 pub struct Holdings {
     versions: BTreeMap<MemberId, Arc<[Arc<HeldVersion>]>>,
+    /// No cover of the node's own member uses the flag keys of a manifest version below this one.
+    pub min_flag_key_version: u32,
 }
 
 impl Holdings {

@@ -158,6 +158,16 @@ impl Responder {
         {
             return Err(DeclineCause::Unapproved(batch.manifest_version));
         }
+        // A batch of a version in its grace period names that version's keys by default.
+        let min_key_version = (self.holdings.min_flag_key_version).min(batch.manifest_version);
+        let key_version = batch.get_flag_key_version(context.member);
+        let key_source = (context.versions.get(key_version)).filter(|_| {
+            key_version >= min_key_version
+                && (version.consortium).allows_flag_key_version(context.member, key_version)
+        });
+        let key_source = (request.needs_scores)
+            .then(|| key_source.ok_or(DeclineCause::ManifestVersion(key_version)))
+            .transpose()?;
         let clock = &context.links.clock;
         if !clock.is_known() {
             return Err(DeclineCause::NoMajority);
@@ -178,7 +188,7 @@ impl Responder {
             rng: &mut context.rng,
         };
         let mut replies = Vec::with_capacity(1 + request.standby_requests.len());
-        if request.needs_scores {
+        if let Some(key_source) = key_source {
             let mut levels = vec![0; opened.tokens.len()];
             if !self
                 .levels
@@ -186,14 +196,6 @@ impl Responder {
             {
                 return Err(DeclineCause::StaleStore);
             }
-            let key_version = batch.get_flag_key_version(context.member);
-            let key_source = context
-                .versions
-                .get(key_version)
-                .filter(|_| {
-                    (version.consortium).allows_flag_key_version(context.member, key_version)
-                })
-                .ok_or(DeclineCause::ManifestVersion(key_version))?;
             let flags = (key_source.secrets.flag_keys).derive_flags(&opened.digest, levels.len());
             let values = (levels.into_iter().zip(flags).zip(&opened.sum_keys))
                 .map(|((level, flag), &sum_key)| encode_contribution(level, flag, sum_key))

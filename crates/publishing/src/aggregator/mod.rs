@@ -290,11 +290,21 @@ impl StandbyAggregator {
             .is_some_and(|(sent, sent_at)| *sent == status && now < sent_at + STATUS_INTERVAL);
         if !is_known || !status.offers.is_empty() {
             self.send_assessment(sender, &status, now);
+            self.send_chosen_manifest_version(sender);
             self.sent_statuses.insert(sender, (status.clone(), now));
             (self.outbox).push_message(sender, &RelayMessage::Status(status));
         }
         self.inventories.insert_listing(sender, listing, now);
         Ok(())
+    }
+
+    fn send_chosen_manifest_version(&mut self, receiver: MemberNodeId) {
+        let version = (self.choices.get(&receiver.member))
+            .filter(|choice| choice.holder_counts.has_both_kinds())
+            .map(|choice| choice.cover.version_id.get_manifest_version());
+        if let Some(version) = version.filter(|&version| version > 1 && self.is_relay()) {
+            (self.outbox).push_message(receiver, &RelayMessage::ChosenManifestVersion(version));
+        }
     }
 
     /// Returns the chosen versions that `inventory` lacks, and another holder of its kind has.

@@ -71,7 +71,8 @@ pub(crate) struct Holder {
     memory_limit_bytes: usize,
     /// Set when a table is declined, whose memory the previous holdings may still keep.
     pub has_discarded: bool,
-    has_changed: bool,
+    /// Whether [`Self::poll_holdings`] has a result.
+    pub has_changed: bool,
 }
 
 impl Holder {

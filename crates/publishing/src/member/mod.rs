@@ -1,5 +1,6 @@
 //! A member node's side of the protocol: always a holder, and the publisher while it leads its store.
 
+mod flag_key_floor;
 mod holding;
 mod persistence;
 mod plan_check;
@@ -33,6 +34,7 @@ use crate::timing::{HELD_VERSION_COUNT, INVENTORY_INTERVAL, Micros, compute_repe
 use crate::topology::{Assignment, Topology, get_relay_id, get_relay_index};
 use crate::witness::{Witness, WitnessKey};
 use crate::witness_reader::WitnessReader;
+use flag_key_floor::FlagKeyFloor;
 use plan_check::PlanCheck;
 
 /// What the holder and the publisher share.
@@ -95,6 +97,7 @@ pub struct StandbyMember {
     inventories: InventorySender,
     predictions: Predictions,
     plan_check: PlanCheck,
+    flag_key_floor: FlagKeyFloor,
     /// See [`Self::take_holdings_due`].
     are_holdings_due: bool,
     /// Whether a sibling has sent a payload since the end of its last batch.
@@ -135,6 +138,7 @@ impl StandbyMember {
             session_count: context.rng.random::<u32>() >> 16,
             witness: Witness::default(),
             witness_reader: WitnessReader::default(),
+            flag_key_floor: FlagKeyFloor::new(context.topology.manifest_version),
             context,
             mirror: None,
             publisher: None,
@@ -302,6 +306,12 @@ impl StandbyMember {
                     .handle_outdated_versions(relay, versions, now);
                 self.update_outdated_versions(now);
             }
+            RelayMessage::ChosenManifestVersion(version) => {
+                let majority = self.context.topology.majority;
+                if (self.flag_key_floor).handle_choice(relay, version, majority, now) {
+                    (self.holder.has_changed, self.are_holdings_due) = (true, true);
+                }
+            }
             RelayMessage::Epochs(announcement) => {
                 (self.context.relay_epochs).handle_announcement(relay, announcement);
             }
@@ -456,7 +466,9 @@ impl StandbyMember {
 
     /// Returns the versions that this node can answer from, if they may have changed.
     pub fn poll_holdings(&mut self) -> Option<Holdings> {
-        self.holder.poll_holdings()
+        let mut holdings = self.holder.poll_holdings()?;
+        holdings.min_flag_key_version = self.flag_key_floor.get_min_version();
+        Some(holdings)
     }
 
     /// Returns whether a majority of the aggregators could cover this node's member.

@@ -443,6 +443,22 @@ impl Cluster {
         }
     }
 
+    pub fn get_min_flag_key_version(&self, node: NodeId) -> u32 {
+        match &self.processes[&node] {
+            Process::Member(_, holdings) => holdings.min_flag_key_version,
+            Process::Aggregator(..) => panic!("{node} is not a member node"),
+        }
+    }
+
+    /// Lists the manifest version of the owner's tables in each plan that covers it.
+    pub fn list_planned_manifest_versions(&self) -> Vec<u32> {
+        let covers = self.processes.values().filter_map(|process| match process {
+            Process::Aggregator(_, plan) => plan.find_cover(OWNER, self.now),
+            Process::Member(..) => None,
+        });
+        (covers.map(|cover| cover.version_id.get_manifest_version())).collect()
+    }
+
     pub fn discard_holdings(&mut self, node: NodeId) {
         if let Some(Process::Member(state, _)) = self.processes.get_mut(&node) {
             state.discard_holdings();

@@ -4,6 +4,7 @@ mod budgets;
 mod ca_rotation;
 mod cluster;
 mod faults;
+mod flag_keys;
 mod holder_disks;
 mod level_changes;
 mod maintenance;

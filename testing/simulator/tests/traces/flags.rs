@@ -269,3 +269,23 @@ fn a_member_without_a_former_holder_of_one_kind_refuses_their_flag_keys() {
         assert_flag_keys_of_version_1_are_refused(&mut start_with_changed_holders(edit_holders));
     }
 }
+
+#[test]
+#[should_panic(expected = "a member that covers nobody sees whose tables precede the manifest")]
+fn known_issue_a_batch_shows_every_member_whose_tables_precede_the_manifest() {
+    let mut cluster = start_with_tables_of_version_1();
+    kill_member(&mut cluster, OWNER);
+    let names_owner = Rc::new(RefCell::new(false));
+    let recorded = names_owner.clone();
+    cluster.alter_frames(move |frame| {
+        if let Message::Aggregator(AggregatorMessage::Batch(request)) = &frame.message {
+            *recorded.borrow_mut() |= request.standby_requests.is_empty()
+                && request.batch.get_flag_key_version(OWNER) == 1;
+        }
+    });
+    run_query(&mut cluster);
+    assert!(
+        !names_owner.take(),
+        "a member that covers nobody sees whose tables precede the manifest"
+    );
+}

@@ -109,6 +109,7 @@ fn known_issue_a_member_lowers_a_tally_to_one_flag() {
     assert_no_wrong_verdict(run_request(&mut cluster, request), expected);
 }
 
+/// The simulator's owners publish no tables under a later manifest version, as one whose rebuild is delayed.
 #[test]
 #[should_panic(expected = "the owner answers under flag keys that two former holders have")]
 fn known_issue_flag_keys_outlast_a_partial_change_of_holders() {
