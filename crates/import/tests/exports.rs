@@ -315,3 +315,11 @@ fn a_derived_report_id_survives_normalization_version_2() {
         "import-b41dec1ae05da5accb33b0d9453d27e4"
     );
 }
+
+#[test]
+fn an_exported_value_that_names_a_field_is_no_header() {
+    let content = "report_id,type,value,category,confirmed_at,amount_minor,currency,expires_at\n\
+        \"c-1\",\"device\",\"device_id=\",\"other\",\"2024-01-05T00:00:00Z\",\"\",\"\",\"\"\n\
+        \"c-2\",\"device\",\"d-2\",\"other\",\"2024-01-05T00:00:00Z\",\"\",\"\",\"\"\n";
+    assert_result(content, &["device_id=", "d-2"], &[]);
+}

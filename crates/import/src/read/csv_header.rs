@@ -205,12 +205,15 @@ fn list_candidates(readings: &Readings, options: &Arc<ReadOptions>) -> Vec<Candi
                     }
                 }
                 Some(record)
-                    if candidate.layout.has_report(record)
-                        && !candidate.is_outranked_by(record) =>
+                    if candidate.layout.is_exported_row(record)
+                        || candidate.layout.has_report(record)
+                            && !candidate.is_outranked_by(record) =>
                 {
                     candidate.report_lines.push(line);
                     continue 'rows;
                 }
+                // A row with an invalid identifier is no header, although its cell `device` names a field.
+                Some(record) if candidate.layout.has_case_values(record) => continue 'rows,
                 // The line is inside a quoted cell.
                 None if has_rows => continue 'rows,
                 _ => {}

@@ -361,6 +361,17 @@ impl CsvLayout {
             .any(|valid| valid.identifier_type() != IdentifierType::Device)
     }
 
+    /// Returns whether `record` fills this table of cases, and has a valid type or date in that field's column.
+    pub fn has_case_values(&self, record: &Record) -> bool {
+        let has_valid_type = || {
+            (self.map_cells(record, |_| true).get_value(Field::Type))
+                .is_some_and(|text| text.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
+        };
+        record.cells.len() == self.header.len()
+            && self.has_case_field()
+            && (has_valid_type() || self.has_valid_date(record))
+    }
+
     pub fn has_valid_category(&self, record: &Record) -> bool {
         (self.map_cells(record, |_| true).get_value(Field::Category))
             .is_some_and(|text| resolve_category(text, &self.options.category_labels).is_ok())

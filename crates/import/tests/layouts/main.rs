@@ -86,6 +86,16 @@ fn a_header_with_other_columns_stops_the_import_before_any_row() {
 }
 
 #[test]
+fn an_invalid_value_that_names_a_field_is_no_header() {
+    for content in [
+        "report_id,type,value\nc-1,device,device_id=\nc-2,device,d-2\n",
+        "report_id,device,confirmed_at\nc-1,device_id=,2024-01-05\nc-2,d-2,2024-01-05\n",
+    ] {
+        assert_lines(content, &["d-2"], &[2], &[]);
+    }
+}
+
+#[test]
 fn a_row_above_the_header_stops_the_import() {
     for content in [
         "case-1,d-1\nreport_id,device\nsale-2,d-2\n",
