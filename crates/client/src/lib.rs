@@ -13,7 +13,7 @@
 //! let client = Client::new(ClientConfig::new(urls, "TOKEN"))?;
 //! let payee = Identifier::new(IdentifierType::Iban, "GB82 WEST 1234 5698 7654 32");
 //! match client.query_identifiers(vec![payee]).await? {
-//!     QueryResponse::Verdict(response) => println!("{:?}", response.verdict),
+//!     QueryResponse::Verdict(response) => println!("{:?} (complete: {})", response.verdict, response.is_complete),
 //!     QueryResponse::NotEnoughMembers(refusal) => println!("{:?}", refusal.cause),
 //! }
 //! # Ok(())

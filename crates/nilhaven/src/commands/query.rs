@@ -138,7 +138,8 @@ fn format_response(request: &QueryRequest, response: &QueryResponse) -> anyhow::
                     value,
                     ..
                 } = identifier;
-                writeln!(text, "  {identifier_type}:{value}  {}", format_entry(entry))?;
+                let result = format_entry(entry, verdict.is_complete);
+                writeln!(text, "  {identifier_type}:{value}  {result}")?;
             }
         }
         QueryResponse::NotEnoughMembers(refusal) => {
@@ -167,6 +168,12 @@ fn format_headline(verdict: &VerdictResponse) -> String {
     if verdict.may_use_former_report_age {
         name += ", possibly by a former maximum report age";
     }
+    let entries = verdict.identifiers.iter();
+    let skipped_count = entries.filter(|entry| entry.get_result().is_none()).count();
+    if skipped_count > 0 {
+        let total = verdict.identifiers.len();
+        name += &format!(", {skipped_count} of {total} identifiers not checked");
+    }
     if verdict.is_complete {
         return format!("{name} ({responders} responders, minimum {minimum})");
     }
@@ -176,15 +183,16 @@ fn format_headline(verdict: &VerdictResponse) -> String {
     )
 }
 
-fn format_entry(entry: &IdentifierEntry) -> String {
+fn format_entry(entry: &IdentifierEntry, is_complete: bool) -> String {
     match entry {
         IdentifierEntry::Queried(result) if result.is_tampered => format!(
             "{}  tampered: a member has falsified the sums",
             get_verdict_name(result.verdict)
         ),
         IdentifierEntry::Queried(result) => format!(
-            "{}  flagged_by {}  score_sum {}",
+            "{}{}  flagged_by {}  score_sum {}",
             get_verdict_name(result.verdict),
+            if is_complete { "" } else { ", incomplete" },
             result.flagged_by,
             result.score_sum,
         ),
@@ -241,11 +249,26 @@ mod tests {
             format_headline(&verdict),
             "clear, possibly with expired reports (4 responders, minimum 4)"
         );
+        let entries = r#"[{"verdict":"clear","score_sum":0,"flagged_by":0},
+            {"error":{"code":"invalid_identifier","field":"identifiers[1]","detail":""}}]"#;
+        let verdict = VerdictResponse {
+            may_include_expired: false,
+            identifiers: serde_json::from_str(entries).unwrap(),
+            ..verdict
+        };
+        assert_eq!(
+            format_headline(&verdict),
+            "clear, 1 of 2 identifiers not checked (4 responders, minimum 4)"
+        );
+        assert_eq!(
+            format_entry(&verdict.identifiers[0], false),
+            "clear, incomplete  flagged_by 0  score_sum 0"
+        );
     }
 
     #[test]
     fn tampered_entry_is_shown_without_its_sums() {
-        let format_json = |text| format_entry(&serde_json::from_str(text).unwrap());
+        let format_json = |text| format_entry(&serde_json::from_str(text).unwrap(), true);
         assert_eq!(
             format_json(r#"{"verdict":"suspicious","score_sum":0,"flagged_by":0,"tampered":true}"#),
             "suspicious  tampered: a member has falsified the sums"

@@ -279,10 +279,15 @@ fn describe_response(response: &QueryResponse) -> String {
                 .get_result()
                 .expect("the query has no skip_invalid");
             format!(
-                "{}, flagged by {}, score sum {}; {} of {} members counted, {} live",
+                "{}{}, flagged by {}, score sum {}; {} of {} members counted, {} live",
                 serde_json::json!(verdict.verdict)
                     .as_str()
                     .unwrap_or_default(),
+                if verdict.is_complete {
+                    ""
+                } else {
+                    " (incomplete)"
+                },
                 result.flagged_by,
                 result.score_sum,
                 verdict.members_counted,
