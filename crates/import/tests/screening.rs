@@ -265,6 +265,17 @@ async fn refusals_and_incomplete_verdicts_are_repeated_and_the_order_is_not_the_
 }
 
 #[tokio::test]
+async fn a_screening_that_fails_before_its_first_row_leaves_no_partial_file() {
+    let fixture = Fixture::start(&create_email_list(2), &[]).await;
+    fixture.node.lock().forbidden_value = Some("user1@bank.example".to_owned());
+    assert!(matches!(
+        fixture.screen().await,
+        Err(ImportError::Client(_))
+    ));
+    assert!(!fixture.get_path("result.csv.partial").exists());
+}
+
+#[tokio::test]
 async fn a_stopped_screening_resumes_unless_its_input_has_changed() {
     const ROW_COUNT: usize = 9_000;
     for has_changed in [false, true] {

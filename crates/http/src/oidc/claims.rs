@@ -33,8 +33,8 @@ pub(super) struct Grant {
     pub expires_at_ms: i64,
     /// The SHA-256 hash of the only client certificate with which the token is valid (RFC 8705).
     pub certificate_hash: Option<[u8; 32]>,
-    /// Whether the provider has left the roles out, as Entra ID does if they are too many.
-    pub has_omitted_roles: bool,
+    /// Why the token has no list of roles, if it has none.
+    pub roles_fault: Option<&'static str>,
 }
 
 pub(super) enum TokenFault {
@@ -198,6 +198,17 @@ fn convert_claims(claims: &Value, settings: &OidcSection) -> Result<Grant, Token
         Some(Value::String(role)) => vec![role],
         _ => Vec::new(),
     };
+    let roles_fault = match find_claim(roles_claim) {
+        Some(Value::Array(_) | Value::String(_)) => None,
+        // Entra ID does this if the roles are too many.
+        _ if claims["_claim_names"].get(roles_claim).is_some() => Some(
+            "the provider has left http.oidc.roles_claim out of the token and named it in `_claim_names`; have it send fewer groups, or roles",
+        ),
+        None | Some(Value::Null) => Some("the token lacks the claim of http.oidc.roles_claim"),
+        Some(_) => Some(
+            "the claim of http.oidc.roles_claim is neither a string nor an array; have the provider send an array of role names",
+        ),
+    };
     let scopes = roles
         .iter()
         .filter_map(|&role| settings.roles.get(role))
@@ -212,7 +223,7 @@ fn convert_claims(claims: &Value, settings: &OidcSection) -> Result<Grant, Token
             subject: subject.map(format_caller_name),
         },
         certificate_hash: read_certificate_hash(claims)?,
-        has_omitted_roles: claims["_claim_names"].get(roles_claim).is_some(),
+        roles_fault,
         not_before_ms: claims.get("nbf").map_or(Ok(0), |_| read_time_ms("nbf"))?,
         expires_at_ms: read_time_ms("exp")?,
     })

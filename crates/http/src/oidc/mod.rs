@@ -73,8 +73,8 @@ impl TokenContext<'_> {
         if grant.user.caller.scopes.is_empty() {
             let name = grant.user.caller.name;
             let mut detail = format!("{name} has none of the roles in http.oidc.roles");
-            if grant.has_omitted_roles {
-                detail += ", because the provider has left http.oidc.roles_claim out of the token and named it in `_claim_names`; have it send fewer groups, or roles";
+            if let Some(fault) = grant.roles_fault {
+                detail += &format!(", because {fault}");
             }
             return Err(Problem::new(ProblemCode::Forbidden, detail));
         }

@@ -29,7 +29,7 @@ fn convert_error(error: DetailsError) -> Rejection {
     let (code, detail) = match error {
         DetailsError::Tokenization(error) => return error.into(),
         DetailsError::Disabled => {
-            let detail = "every member must first run `nilhaven org declare --share-details true`, and have that published; `nilhaven manifest show` lists those that have";
+            let detail = "every member must first run `nilhaven org declare --share-details true`, and have that published; `nilhaven manifest verify` lists those that have";
             return Rejection::new(ProblemCode::DetailsDisabled, detail);
         }
         DetailsError::LimitReached => (

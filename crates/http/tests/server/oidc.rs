@@ -97,6 +97,13 @@ async fn token_needs_a_valid_signature_issuer_audience_lifetime_and_role() {
         ),
         ("cnf", json!({"jkt": "A".repeat(43)}), 401, "DPoP"),
         ("roles", json!("former payments"), 403, "none of the roles"),
+        (
+            "roles",
+            json!({"payments": {}}),
+            403,
+            "neither a string nor an array",
+        ),
+        ("roles", Value::Null, 403, "lacks the claim"),
     ] {
         let mut claims = provider.create_claims();
         claims[claim] = value;

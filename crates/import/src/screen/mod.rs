@@ -184,6 +184,10 @@ pub async fn screen_file(
     loop {
         tokio::select! {
             block = blocks.next() => {
+                // Without a row there is nothing to resume. `writer` still has the file's lock.
+                if matches!(block, Some(Err(_))) && checkpoint.last_line == 0 {
+                    let _ = fs::remove_file(job.get_partial_path());
+                }
                 let Some(block) = block.transpose()? else { break };
                 let checkpoint_path = job.get_checkpoint_path();
                 let write_block = move || {

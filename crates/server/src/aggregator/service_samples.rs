@@ -76,22 +76,25 @@ impl Node {
         let (versions, now) = (self.manifests.get_versions(), read_monotonic());
         let availability = self.read_availability(versions.get_newest());
         let members = versions.get_newest().manifest.members.iter().enumerate();
-        let samples = members.map(|(index, member)| {
-            let health =
-                (self.driver.lock_node().get_coordinator()).get_member_health(member.id, now);
-            let presence = if availability.live.contains(index) {
-                Presence::Live
-            } else if availability.is_covered(index) {
-                Presence::Covered
-            } else {
-                Presence::Missing
-            };
-            Sample {
-                name: member.name.clone(),
-                presence,
-                response_ms: health.response_time.map(|time| time.div_ceil(MILLISECOND)),
-            }
-        });
+        // No verdict counts a staged member, so it is never missing from one.
+        let samples = members
+            .filter(|(_, member)| !member.is_staged)
+            .map(|(index, member)| {
+                let health =
+                    (self.driver.lock_node().get_coordinator()).get_member_health(member.id, now);
+                let presence = if availability.live.contains(index) {
+                    Presence::Live
+                } else if availability.is_covered(index) {
+                    Presence::Covered
+                } else {
+                    Presence::Missing
+                };
+                Sample {
+                    name: member.name.clone(),
+                    presence,
+                    response_ms: health.response_time.map(|time| time.div_ceil(MILLISECOND)),
+                }
+            });
         samples.collect()
     }
 }

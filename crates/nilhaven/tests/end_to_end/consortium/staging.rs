@@ -74,6 +74,21 @@ fn staged_members_query_without_counting_and_are_activated_together() {
             .ok_or(text)
     });
     assert_eq!(get_status(&api, "new-a-1")["staged"], true);
+    let month = jiff::Timestamp::now().strftime("%Y-%m");
+    let report = api.send(
+        "a0",
+        "GET",
+        &format!("/v1/service-report?month={month}"),
+        "",
+    );
+    assert!(
+        !report.json["members"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|member| member["name"] == "new-c"),
+        "{report:?}"
+    );
     wait_for_counts(&api, "m05-0", [6, 6, 6, 1]);
     let query = build_query(&["mule"]);
     let first = api.query_until_final("new-b-0", &query);
