@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Identifier, IdentifierResult, Verdict};
+use crate::{Identifier, IdentifierResult, OutcomeRecord, Verdict};
 
 /// One of the member's own live queries whose verdict was not `clear`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,15 @@ pub struct FlaggedQuery {
     pub verdict: Verdict,
     /// Those of the query's identifiers that were not `clear`.
     pub identifiers: Vec<FlaggedIdentifier>,
+    /// See [`crate::VerdictResponse::is_complete`].
+    #[serde(rename = "complete")]
+    pub is_complete: bool,
+    /// See [`crate::VerdictResponse::may_include_expired`].
+    pub may_include_expired: bool,
+    /// See [`crate::VerdictResponse::may_use_former_report_age`].
+    pub may_use_former_report_age: bool,
+    /// The outcome that the member has recorded for the query.
+    pub outcome: Option<OutcomeRecord>,
 }
 
 /// An identifier as the query spelled it, with its result.
@@ -39,4 +48,7 @@ pub struct FlaggedQueryPage {
     pub next_after: Option<Uuid>,
     /// The member's nodes whose queries are missing, because they did not answer.
     pub unreachable_nodes: Vec<String>,
+    /// Queries up to this time may be missing, because a node has started or has dropped its oldest ones.
+    /// `None` if the nodes that answered have all of the last 24 hours.
+    pub missing_until: Option<Timestamp>,
 }

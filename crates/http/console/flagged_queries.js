@@ -1,10 +1,10 @@
 // The member's flagged queries of the last 24 hours.
 
 import { callApi } from "./api.js";
-import { createElement, formatCount, formatTime, setChildren } from "./dom.js";
+import { createBadge, createElement, formatCount, formatTime, setChildren } from "./dom.js";
 import { createIdentifierText } from "./identifiers.js";
 import { addParameters, initializeListSection } from "./lists.js";
-import { createVerdictBadge, explainResult } from "./policy.js";
+import { createCaveatNotes, createVerdictBadge, explainResult } from "./policy.js";
 import { createOutcomeActions } from "./statistics.js";
 
 const PAGE_SIZE = 10;
@@ -17,15 +17,25 @@ function createIdentifierResult({ identifier, result }) {
 
 function createQueryCard(query) {
   const heading = createElement("div", "actions", createElement("code", "", query.payment_id ?? query.query_id), createVerdictBadge(query.verdict));
-  const time = createElement("p", "note", formatTime(query.created_at));
-  return createElement("article", "entry", heading, time, ...query.identifiers.map(createIdentifierResult), createOutcomeActions(query));
+  const notes = [createElement("p", "note", formatTime(query.created_at)), ...createCaveatNotes(query)];
+  if (!query.complete) {
+    heading.append(createBadge("neutral", "incomplete"));
+    notes.push(createElement("p", "note", "Some members were not checked, and may have further reports."));
+  }
+  return createElement("article", "entry", heading, ...notes, ...query.identifiers.map(createIdentifierResult), createOutcomeActions(query));
 }
 
 async function fetchPage(after) {
   const page = await callApi("GET", addParameters("/v1/flagged-queries", { after, limit: PAGE_SIZE }));
   const names = page.unreachable_nodes.join(", ");
-  setChildren("flagged-warning", ...(names ? [`The queries of ${names} are missing: no answer.`] : []));
-  return { entries: page.queries.map(createQueryCard), nextAfter: page.next_after };
+  const gapText = `Queries up to ${formatTime(page.missing_until)} may be missing: a node keeps only its newest, and none from before its start.`;
+  const warnings = [
+    names && `The queries of ${names} are missing: no answer. `,
+    page.missing_until && createElement("span", "note", gapText),
+  ].filter(Boolean);
+  setChildren("flagged-warning", ...warnings);
+  const emptyText = warnings.length ? "The nodes know of no flagged query." : undefined;
+  return { entries: page.queries.map(createQueryCard), nextAfter: page.next_after, emptyText };
 }
 
 export function initializeFlaggedQueries() {

@@ -41,7 +41,10 @@ export async function runAction(container, error, action) {
   container.ariaBusy = "false";
 }
 
-/** Fills the list of the section `id`, now and at each click of its Refresh button. Returns the function that does it. */
+/**
+ * Fills the list of the section `id`, now and at each click of its Refresh button. Returns the function that does it.
+ * A page can have its own `emptyText`.
+ */
 export function initializeListSection(id, emptyText, fetchPage) {
   const section = document.getElementById(id);
   const content = section.querySelector(".content");
@@ -51,7 +54,7 @@ export function initializeListSection(id, emptyText, fetchPage) {
     let result;
     try {
       const page = await fetchPage();
-      result = page.entries.length ? createPagedList(page, fetchPage) : createElement("p", "note", emptyText);
+      result = page.entries.length ? createPagedList(page, fetchPage) : createElement("p", "note", page.emptyText ?? emptyText);
     } catch (error) {
       result = createElement("p", error.code === "forbidden" ? "note" : "error", describeError(error));
     }

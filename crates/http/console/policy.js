@@ -1,7 +1,7 @@
 // Explains verdicts by the policy in the consortium's manifest.
 
 import { callApi } from "./api.js";
-import { createBadge, formatCount, formatName, setChildren } from "./dom.js";
+import { createBadge, createElement, formatCount, formatName, setChildren } from "./dom.js";
 
 const VERDICT_TONES = { clear: "success", suspicious: "warning", known_fraud: "danger" };
 let policy, loadedVersion;
@@ -25,6 +25,15 @@ export async function updatePolicy(manifestVersion) {
 export function createVerdictBadge(verdict, isComplete = true) {
   if (verdict === "clear" && !isComplete) return createBadge("neutral", "clear, incomplete");
   return createBadge(VERDICT_TONES[verdict], formatName(verdict));
+}
+
+/** Returns a note for each field of `answer` which says that reports may count after their expiry, or by another maximum age. */
+export function createCaveatNotes(answer) {
+  const texts = [
+    answer.may_include_expired && "A member was checked by standby, so a report that has expired since it stopped may still count.",
+    answer.may_use_former_report_age && "The maximum report age is changing, so a member may still count its reports by the previous one.",
+  ];
+  return texts.filter(Boolean).map((text) => createElement("p", "note", text));
 }
 
 /** Returns why a flagged identifier has its verdict, or "" if the loaded policy is not the one that applied. */

@@ -4,7 +4,7 @@ import { ProblemError, callApi } from "./api.js";
 import { createBadge, createElement, createTable, formatCount, formatTime } from "./dom.js";
 import { initializeForm, markError } from "./forms.js";
 import { checkIdentifiers, createIdentifierText, initializeIdentifiers, readIdentifiers } from "./identifiers.js";
-import { createVerdictBadge, explainResult } from "./policy.js";
+import { createCaveatNotes, createVerdictBadge, explainResult } from "./policy.js";
 
 export function describeRefusal(cause, minResponders) {
   return {
@@ -53,8 +53,7 @@ async function submitQuery(form) {
     createElement("p", "outcome", badge, describeMemberCounts(answer)),
     createTable(["Normalized identifier", "Verdict", "Flagged by", "Score sum"], rows),
     ...[...explanations].map((text) => createElement("p", "note", text)),
-    ...(answer.may_include_expired ? [createElement("p", "note", "A member was checked by standby, so a report that has expired since it stopped may still count.")] : []),
-    ...(answer.may_use_former_report_age ? [createElement("p", "note", "The maximum report age is changing, so a member may still count its reports by the previous one.")] : []),
+    ...createCaveatNotes(answer),
     ...errors,
     footer,
   ];

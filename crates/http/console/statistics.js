@@ -3,7 +3,7 @@
 import { formatAmount } from "./amount.js";
 import { callApi } from "./api.js";
 import { createButton, createElement, createTable, formatNumber } from "./dom.js";
-import { initializeListSection, runAction } from "./lists.js";
+import { addParameters, initializeListSection, runAction } from "./lists.js";
 
 const OUTCOMES = [
   { outcome: "fraud", label: "Fraud" },
@@ -31,23 +31,42 @@ async function fetchStatistics() {
   return { entries: [createTable(["Queries", "Count", "Share and amounts"], rows)] };
 }
 
-/** Returns the buttons that record the outcome of the flagged `query`. Replacing another outcome takes a further click. */
-export function createOutcomeActions({ query_id: queryId, verdict }) {
+function describeOutcome(saved) {
+  const { label } = OUTCOMES.find(({ outcome }) => outcome === saved.outcome);
+  const amount = Number.isSafeInteger(saved.amount_minor) ? formatAmount(saved) : "an amount that is too large to show";
+  return `Recorded: ${label}${saved.currency ? `, ${amount}` : ""}.`;
+}
+
+/** Reads the present outcome of a query. A page has the IDs below `after`. */
+async function fetchOutcome(queryId) {
+  const after = (BigInt(`0x${queryId.replaceAll("-", "")}`) + 1n).toString(16).padStart(32, "0");
+  const [query] = (await callApi("GET", addParameters("/v1/flagged-queries", { after, limit: 1 }))).queries;
+  if (query?.query_id !== queryId) throw new Error("the query has another outcome, and is no longer listed; use `nilhaven outcome`");
+  return query.outcome;
+}
+
+/** Returns the outcome of the flagged `query`, and the buttons that record one. Replacing it takes a further click, and keeps its amount. */
+export function createOutcomeActions({ query_id: queryId, verdict, outcome: saved }) {
   const [result, error] = [createElement("div", "note"), createElement("p", "error")];
-  const sendOutcome = ({ outcome, label }, revision) =>
-    runAction(container, error, async () => {
-      const body = { outcomes: [{ query_id: queryId, verdict, outcome, revision }] };
-      const { results } = await callApi("POST", "/v1/outcomes", { body });
-      if (results[0] === "conflict") {
-        const replace = createButton(`Replace with "${label}"`, () => sendOutcome({ outcome, label }, Date.now()));
-        result.replaceChildren("This query already has an outcome. ", replace);
-      } else {
-        result.replaceChildren(`Recorded: ${label}.`);
-        loadStatistics();
-      }
-    });
-  const buttons = OUTCOMES.map((choice) => createButton(choice.label, () => sendOutcome(choice, 1)));
+  /** Also offers to replace the saved outcome with `choice`, if that differs. */
+  const renderOutcome = (choice) => {
+    result.replaceChildren(saved ? describeOutcome(saved) : "");
+    if (!saved || !choice || choice.outcome === saved.outcome) return;
+    result.append(" ", createButton(`Replace with "${choice.label}"`, () => runAction(container, error, () => sendOutcome(choice))));
+  };
+  const sendOutcome = async (choice) => {
+    // The API allows amounts that a JavaScript number would round.
+    if (!Number.isSafeInteger(saved?.amount_minor ?? 0)) throw new Error("its amount is too large for the console; use `nilhaven outcome`");
+    const record = { ...saved, query_id: queryId, verdict, outcome: choice.outcome, revision: (saved?.revision ?? 0) + 1 };
+    const { results } = await callApi("POST", "/v1/outcomes", { body: { outcomes: [record] } });
+    saved = results[0] === "conflict" ? await fetchOutcome(queryId) : record;
+    renderOutcome(choice);
+    loadStatistics();
+  };
+  const chooseOutcome = (choice) => runAction(container, error, () => (saved ? renderOutcome(choice) : sendOutcome(choice)));
+  const buttons = OUTCOMES.map((choice) => createButton(choice.label, () => chooseOutcome(choice)));
   const container = createElement("div", "", createElement("div", "actions", ...buttons), result, error);
+  renderOutcome();
   return container;
 }
 

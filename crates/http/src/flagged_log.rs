@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Instant;
 
 use jiff::Timestamp;
 use nilhaven_api::{
@@ -47,6 +48,10 @@ impl Entry {
             identifiers: identifiers.collect(),
             payment_id: request.payment_id,
             verdict: self.response.verdict,
+            is_complete: self.response.is_complete,
+            may_include_expired: self.response.may_include_expired,
+            may_use_former_report_age: self.response.may_use_former_report_age,
+            outcome: None,
         })
     }
 }
@@ -55,24 +60,57 @@ fn get_unix_ms(query_id: Uuid) -> u64 {
     (query_id.as_u128() >> 80) as u64
 }
 
-/// The entries by query ID, and their total size.
 #[derive(Default)]
-pub struct FlaggedLog(Mutex<(BTreeMap<Uuid, Arc<Entry>>, usize)>);
+struct State {
+    entries: BTreeMap<Uuid, Arc<Entry>>,
+    /// The total size of `entries`.
+    byte_count: usize,
+    /// The latest time in the ID of a dropped entry.
+    dropped_unix_ms: u64,
+}
+
+/// The flagged queries since this process started, up to a total size.
+pub struct FlaggedLog {
+    state: Mutex<State>,
+    started_at: Instant,
+}
+
+impl Default for FlaggedLog {
+    fn default() -> Self {
+        Self {
+            state: Mutex::default(),
+            started_at: Instant::now(),
+        }
+    }
+}
 
 impl FlaggedLog {
     /// Keeps the query with the request `body`, whose `response` is not `clear`.
     pub(crate) fn record_query(&self, body: &[u8], response: VerdictResponse) {
         let body = body.into();
         let entry = Arc::new(Entry { body, response });
-        let (entries, byte_count) = &mut *self.0.lock();
+        let State {
+            entries,
+            byte_count,
+            dropped_unix_ms,
+        } = &mut *self.state.lock();
         *byte_count += entry.count_bytes();
         let replaced = entries.insert(entry.response.query_id, entry);
         *byte_count -= replaced.map_or(0, |entry| entry.count_bytes());
         while *byte_count > MAX_BYTES
-            && let Some((_, oldest)) = entries.pop_first()
+            && let Some((query_id, oldest)) = entries.pop_first()
         {
             *byte_count -= oldest.count_bytes();
+            *dropped_unix_ms = get_unix_ms(query_id).max(*dropped_unix_ms);
         }
+    }
+
+    /// Returns the time up to which queries may be missing, if it is within the 24 hours up to `unix_ms`.
+    pub fn find_missing_until(&self, unix_ms: u64) -> Option<Timestamp> {
+        let start_ms = unix_ms.saturating_sub(self.started_at.elapsed().as_millis() as u64);
+        let until_ms = start_ms.max(self.state.lock().dropped_unix_ms);
+        (Timestamp::from_millisecond(until_ms as i64).ok())
+            .filter(|_| until_ms + MAX_AGE_MS > unix_ms)
     }
 
     /// Returns the `limit` newest queries of the 24 hours up to `unix_ms` whose IDs are below `after`.
@@ -83,11 +121,16 @@ impl FlaggedLog {
         unix_ms: u64,
     ) -> Vec<FlaggedQuery> {
         let end = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let entries: Vec<_> = (self.0.lock().0.range((Bound::Unbounded, end)).rev())
-            .take_while(|(query_id, _)| get_unix_ms(**query_id) + MAX_AGE_MS > unix_ms)
-            .take(limit)
-            .map(|(_, entry)| Arc::clone(entry))
-            .collect();
+        let entries: Vec<_> = (self
+            .state
+            .lock()
+            .entries
+            .range((Bound::Unbounded, end))
+            .rev())
+        .take_while(|(query_id, _)| get_unix_ms(**query_id) + MAX_AGE_MS > unix_ms)
+        .take(limit)
+        .map(|(_, entry)| Arc::clone(entry))
+        .collect();
         Vec::from_iter(entries.iter().filter_map(|entry| entry.to_flagged_query()))
     }
 }
@@ -105,7 +148,8 @@ mod tests {
         ]});
         let response = json!({
             "query_id": query_id, "final": true, "verdict": "suspicious", "responders": 4,
-            "min_responders": 4, "members_counted": 4, "member_count": 4, "complete": true,
+            "min_responders": 4, "members_counted": 4, "member_count": 5, "complete": false,
+            "may_include_expired": true,
             "identifiers": [
                 {"verdict": "clear", "score_sum": 0, "flagged_by": 0},
                 {"error": {"code": "invalid_request", "field": "identifiers[1]", "detail": ""}},
@@ -136,6 +180,7 @@ mod tests {
             (&*flagged.identifier.value, flagged.result.score_sum),
             ("d-2", 2)
         );
+        assert!(!queries[0].is_complete && queries[0].may_include_expired);
     }
 
     #[test]
@@ -148,5 +193,20 @@ mod tests {
             queries.last().unwrap().query_id,
             ids[ids.len() - queries.len()]
         );
+        let last_dropped_ms = get_unix_ms(ids[ids.len() - queries.len() - 1]);
+        let missing_until = log.find_missing_until(0).unwrap();
+        assert_eq!(missing_until.as_millisecond() as u64, last_dropped_ms);
+    }
+
+    #[test]
+    fn queries_before_the_start_are_missing_for_a_day() {
+        let mut log = FlaggedLog::default();
+        let until_ms = log
+            .find_missing_until(9 * MAX_AGE_MS)
+            .unwrap()
+            .as_millisecond() as u64;
+        assert!((9 * MAX_AGE_MS - 60_000..=9 * MAX_AGE_MS).contains(&until_ms));
+        log.started_at -= std::time::Duration::from_millis(MAX_AGE_MS);
+        assert_eq!(log.find_missing_until(9 * MAX_AGE_MS), None);
     }
 }

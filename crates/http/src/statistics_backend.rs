@@ -1,7 +1,8 @@
 //! What the routes of outcomes and statistics need from a member node.
 
 use jiff::civil::Date;
-use nilhaven_api::{ReportOutcome, Statistics, StatisticsPage, StatisticsRow};
+use nilhaven_api::{OutcomeRecord, ReportOutcome, Statistics, StatisticsPage, StatisticsRow};
+use uuid::Uuid;
 
 use crate::backend::UNSUPPORTED;
 use crate::{ReportError, Unavailable, VerdictCounter};
@@ -29,6 +30,14 @@ pub trait StatisticsBackend {
         _to: Date,
     ) -> impl Future<Output = Result<Statistics, Unavailable>> + Send {
         async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
+
+    /// Returns the recorded outcome of each of `query_ids`.
+    fn read_outcomes(
+        &self,
+        query_ids: Vec<Uuid>,
+    ) -> impl Future<Output = Result<Vec<Option<OutcomeRecord>>, Unavailable>> + Send {
+        std::future::ready(Ok(vec![None; query_ids.len()]))
     }
 
     /// Returns the rows that follow the position `after`, which is empty for the first page.

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 
-use nilhaven_api::{NormalizedIdentifier, StatisticsRow, VerdictCounts};
+use nilhaven_api::{NormalizedIdentifier, OutcomeRecord, StatisticsRow, VerdictCounts};
 
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{Operation, Outcome};
@@ -77,6 +77,15 @@ impl Store {
         unix_days: RangeInclusive<u32>,
     ) -> Result<(VerdictCounts, OutcomeSums), StoreError> {
         self.read_records(move |state| state.read_statistics(unix_days))
+            .await
+    }
+
+    /// Returns the saved outcome of each of `query_ids`. The result reflects every write acknowledged before the call.
+    pub async fn read_outcomes(
+        &self,
+        query_ids: Vec<[u8; 16]>,
+    ) -> Result<Vec<Option<OutcomeRecord>>, StoreError> {
+        self.read_records(move |state| query_ids.iter().map(|id| state.read_outcome(id)).collect())
             .await
     }
 

@@ -68,10 +68,15 @@ pub(super) fn build_flagged_schemas() -> Value {
         "payment_id": allow_null(describe_type("string", "From the request.")),
         "verdict": reference_schema("Verdict"),
         "identifiers": describe_array("FlaggedIdentifier"),
+        "complete": describe_type("boolean", "From the verdict."),
+        "may_include_expired": describe_type("boolean", "From the verdict."),
+        "may_use_former_report_age": describe_type("boolean", "From the verdict."),
+        "outcome": {"oneOf": [reference_schema("OutcomeRecord"), {"type": "null"}]},
     });
     let page = json!({
         "queries": describe_array("FlaggedQuery"),
         "next_after": allow_null(describe_uuid()),
+        "missing_until": allow_null(describe_timestamp("Queries up to this time may be missing, because a node has started or has dropped its oldest ones.")),
         "unreachable_nodes": {"type": "array", "items": {"type": "string"}},
     });
     json!({

@@ -26,7 +26,11 @@ pub(super) async fn list_flagged_queries(
     let limit = limit.map_or(MAX_PAGE_FLAGGED_QUERIES, |limit| limit as usize);
     let entry = caller.audit(AuditAction::Search);
     entry.with_detail("flagged queries").record(backend).await?;
-    Ok(create_json_response(
-        &backend.list_flagged_queries(after, limit).await,
-    ))
+    let mut page = backend.list_flagged_queries(after, limit).await;
+    let query_ids = page.queries.iter().map(|query| query.query_id).collect();
+    let outcomes = backend.read_outcomes(query_ids).await?;
+    for (query, outcome) in page.queries.iter_mut().zip(outcomes) {
+        query.outcome = outcome;
+    }
+    Ok(create_json_response(&page))
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use nilhaven_api::FlaggedQueryPage;
 use nilhaven_api::limits::MAX_PAGE_FLAGGED_QUERIES;
-use nilhaven_api::{FlaggedQuery, FlaggedQueryPage};
 use nilhaven_http::MemberBackend;
 use nilhaven_store::TraceRequest;
 use uuid::Uuid;
@@ -12,9 +12,14 @@ use super::node::Node;
 
 impl Node {
     /// Returns this node's part of a page. One more query than `limit` shows whether another page follows.
-    pub fn list_local_flagged_queries(&self, after: Option<Uuid>, limit: u16) -> Vec<FlaggedQuery> {
+    pub fn list_local_flagged_queries(&self, after: Option<Uuid>, limit: u16) -> FlaggedQueryPage {
         let limit = MAX_PAGE_FLAGGED_QUERIES.min(limit.into());
-        (self.flagged_log).list_queries(after, limit + 1, self.get_unix_ms())
+        let unix_ms = self.get_unix_ms();
+        FlaggedQueryPage {
+            queries: self.flagged_log.list_queries(after, limit + 1, unix_ms),
+            missing_until: self.flagged_log.find_missing_until(unix_ms),
+            ..FlaggedQueryPage::default()
+        }
     }
 
     /// Asks every node of the member, this one included.
@@ -29,9 +34,15 @@ impl Node {
         };
         let (mut page, mut queries) = (FlaggedQueryPage::default(), BTreeMap::new());
         for (number, reply) in self.store.fetch_query_traces(request).await {
-            match reply.and_then(|json| serde_json::from_slice::<Vec<FlaggedQuery>>(&json).ok()) {
+            match reply.and_then(|json| serde_json::from_slice::<FlaggedQueryPage>(&json).ok()) {
                 Some(reply) => {
-                    queries.extend(reply.into_iter().map(|query| (query.query_id, query)))
+                    page.missing_until = page.missing_until.max(reply.missing_until);
+                    queries.extend(
+                        reply
+                            .queries
+                            .into_iter()
+                            .map(|query| (query.query_id, query)),
+                    );
                 }
                 None => page.unreachable_nodes.push(self.get_sibling_name(number)),
             }

@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use jiff::civil::Date;
 use nilhaven_api::PaymentOutcome::{Fraud, Legitimate};
-use nilhaven_api::{ReportOutcome, Statistics, StatisticsPage, StatisticsRow, VerdictCounts};
+use nilhaven_api::{
+    OutcomeRecord, ReportOutcome, Statistics, StatisticsPage, StatisticsRow, VerdictCounts,
+};
 use nilhaven_config::files::{Access, Document};
 use nilhaven_http::{PendingHit, ReportError, StatisticsBackend, Unavailable, VerdictCounter};
 use nilhaven_store::StoreError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
+use uuid::Uuid;
 
 use super::node::Node;
 use super::reports::convert_write_error;
@@ -229,6 +232,14 @@ impl StatisticsBackend for Node {
             missed_fraud: sums.get_total(false, Fraud),
             confirmed_clear: sums.get_total(false, Legitimate),
         })
+    }
+
+    async fn read_outcomes(
+        &self,
+        query_ids: Vec<Uuid>,
+    ) -> Result<Vec<Option<OutcomeRecord>>, Unavailable> {
+        let query_ids = query_ids.into_iter().map(Uuid::into_bytes).collect();
+        (self.store.read_outcomes(query_ids).await).map_err(|error| Unavailable(error.to_string()))
     }
 
     async fn read_statistics_page(&self, after: Vec<u8>) -> Result<StatisticsPage, Unavailable> {

@@ -166,6 +166,11 @@ impl State {
         )
     }
 
+    pub(crate) fn read_outcome(&self, query_id: &[u8; 16]) -> io::Result<Option<OutcomeRecord>> {
+        let saved: Option<StatisticsRow> = self.read_value(&[OUTCOME_PREFIX, query_id].concat())?;
+        Ok(saved.and_then(|row| Some(row.get_outcome()?.0.clone())))
+    }
+
     /// Adds up the rows of `unix_days`.
     pub(crate) fn read_statistics(
         &self,
