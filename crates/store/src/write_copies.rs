@@ -20,6 +20,8 @@ use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::api_tokens::inheritance::Inheritance;
+use crate::api_tokens::table::TokenChange;
 use crate::error::Unavailability;
 use crate::maintenance::CATCH_UP_RETENTION_FACTOR;
 use crate::network::messages::{RaftMessage, Request};
@@ -92,6 +94,15 @@ pub(crate) fn select_copy_operations(
                 let mut request = request.clone();
                 request.unix_time_ms = request.unix_time_ms.or(unix_time_ms);
                 selected.push(Operation::AuditRequest(request));
+            }
+            // It must succeed in a table that lacks the other tokens with the scope `admin`.
+            (
+                CopyContent::Operation,
+                &Operation::ChangeApiToken(TokenChange::RevokeAfter(name, _)),
+            ) => {
+                selected.push(Operation::ChangeApiToken(TokenChange::InheritRevocation(
+                    name,
+                )));
             }
             (CopyContent::Operation, _) => selected.push(operation.clone()),
             (CopyContent::Report, _) => {
@@ -295,6 +306,15 @@ pub(crate) async fn remove_copies(
         removable_ids.push(log_id);
         if byte_count >= BATCH_BYTES {
             break;
+        }
+    }
+    // The tokens of a copy are inherited like those of a node's file.
+    let is_token_change = |operation: &Operation| matches!(operation, Operation::ChangeApiToken(_));
+    if operations.iter().any(is_token_change) {
+        match Inheritance::read(node, replica).1 {
+            Inheritance::Allowed => {}
+            Inheritance::Refused => operations.retain(|operation| !is_token_change(operation)),
+            Inheritance::Undecided => return Err(Unavailability::UnverifiedHistory),
         }
     }
     if !operations.is_empty() {

@@ -21,7 +21,7 @@ pub(crate) enum Durability {
 /// What a [write copy](crate::write_copies) keeps of an operation that has succeeded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CopyContent {
-    /// The leader derives it again, or the nodes keep it in other files.
+    /// The leader derives it again, or a later history does not need it.
     Nothing,
     /// The operation, which is safe to repeat in a later history.
     Operation,
@@ -118,7 +118,7 @@ impl Operation {
                 (Witnessed, Copy::Nothing, Rows::Nothing)
             }
             // No other organization may prevent a revocation. `api_tokens` adds the fence and the witness.
-            Self::ChangeApiToken(_) => (Replicated, Copy::Nothing, Rows::ApiTokens),
+            Self::ChangeApiToken(_) => (Replicated, Copy::Operation, Rows::ApiTokens),
             Self::RestoreServiceLevel { .. } => (Replicated, Copy::Nothing, Rows::ServiceLevels),
             Self::RestoreAuditEntry(_) => (Witnessed, Copy::Operation, Rows::AuditLog),
             Self::Barrier | Self::FinishRestores(Some(_)) => {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use nilhaven_api::{AuditAction, LevelChange, StatisticsRow};
+use nilhaven_api::{AuditAction, Caller, LevelChange, Scope, StatisticsRow, TokenSecret};
 use nilhaven_store::{HistoryError, Role, SaveOutcome, build_initial_state};
 
 use crate::audit::{list_entries, record_event};
@@ -85,6 +85,19 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
         level: Some(3),
     };
     leader.change_levels(vec![change]).await.unwrap();
+    for name in ["kept", "revoked"] {
+        let (holder, secret) = (
+            Caller::new(name, &[Scope::Admin]).unwrap(),
+            TokenSecret::generate(),
+        );
+        (leader.create_api_token(holder, &secret, None).await)
+            .unwrap()
+            .unwrap();
+    }
+    (leader.revoke_api_token("revoked".parse().unwrap()).await)
+        .unwrap()
+        .unwrap();
+    let tokens = leader.list_api_tokens().await.unwrap();
     record_event(leader, AuditAction::Amend).await.unwrap();
     let recorded_by = jiff::Timestamp::now();
     group.witness.send_replace(leader.get_leader_witness());
@@ -102,6 +115,7 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
     store.restore_reports(create_reports(0..2)).await.unwrap();
     assert!(store.accept_loss(None).await.unwrap());
     assert_eq!(count_copies(&group, new_node), 0);
+    assert_eq!(store.list_api_tokens().await.unwrap(), tokens);
     let record = store.get_report("report-4").await.unwrap().unwrap();
     assert_eq!(record.report.unwrap().content.level, Some(3));
     let entries = list_entries(store).await;
