@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use nilhaven_client::api::Attestation;
 
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::format_error;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// It exceeds the 3 s for which a node waits for the aggregators before it refuses the token.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(
@@ -36,18 +38,23 @@ pub fn run_attest(args: AttestArgs) -> anyhow::Result<()> {
         let node = node.with_timeout(REQUEST_TIMEOUT);
         (node.attest_disk(args.incarnation).await, node)
     });
-    let mut errors = Vec::new();
-    for (result, node) in block_on(async { Ok(join_all(requests).await) })? {
-        match result {
-            Ok(_) => {
-                println!("{} is attested until it restarts", node.url());
-                return Ok(());
+    block_on(async {
+        let (mut responses, mut errors) = (FuturesUnordered::from_iter(requests), Vec::new());
+        while let Some((result, node)) = responses.next().await {
+            match result {
+                Ok(_) => {
+                    println!("{} is attested until it restarts", node.url());
+                    return Ok(());
+                }
+                Err(error) => {
+                    errors.push(format!("{}: {}", node.url(), format_error(&error.into())))
+                }
             }
-            Err(error) => errors.push(format!("{}: {}", node.url(), format_error(&error.into()))),
         }
-    }
-    Err(anyhow!(
-        "no node accepted the attestation: {}",
-        errors.join("; ")
-    ))
+        errors.sort();
+        Err(anyhow!(
+            "no node accepted the attestation: {}",
+            errors.join("; ")
+        ))
+    })
 }

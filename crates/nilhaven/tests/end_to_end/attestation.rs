@@ -235,6 +235,20 @@ fn rebooted_store_node_waits_for_the_attestation_of_its_incarnation() {
 }
 
 #[test]
+fn attest_prints_the_refusal_of_a_node_without_aggregators() {
+    let cluster = TestCluster::start();
+    kill_nodes(&cluster, &["a0", "a1", "a2"]);
+    cluster.kill_member("m02");
+    for name in ["m02-0", "m02-1"] {
+        fs::remove_dir_all(get_path(&cluster, name, "run")).unwrap();
+        cluster.processes.start_node(name).unwrap();
+    }
+    let incarnation = read_incarnation(&cluster, "m02-0");
+    let error = run_failing(&mut build_attest_command(&cluster, "m02-0", &incarnation));
+    assert!(error.contains("http.recovery_token"), "{error}");
+}
+
+#[test]
 fn restored_store_disks_are_not_attested() {
     let cluster = TestCluster::start();
     let restored = ["m02-0", "m02-1"];
