@@ -1,7 +1,9 @@
 //! `GET /v1/report-state`, with which an import finds the rows that an earlier release saved under another ID.
 
 use hyper::Uri;
-use nilhaven_api::{DERIVED_ID_PREFIX, FieldError, ReportStateResponse, validate_report_id};
+use nilhaven_api::{
+    AuditAction, DERIVED_ID_PREFIX, FieldError, ReportStateResponse, validate_report_id,
+};
 
 use super::{authorization::Requester, parse_parameters, reports::parse_flag};
 use crate::MemberBackend;
@@ -30,5 +32,10 @@ pub(super) async fn get_report_state(
         false => backend.get_report(&report_id, false).await?,
     };
     let state = saved.map(|saved| saved.state);
+    // The ID is a hash of the content, so a state confirms a guess of it. An import of new rows finds none.
+    if state.is_some() {
+        let entry = caller.audit(AuditAction::Read).with_reports([&report_id]);
+        entry.record(backend).await?;
+    }
     Ok(create_json_response(&ReportStateResponse { state }))
 }

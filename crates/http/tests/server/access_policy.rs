@@ -298,3 +298,57 @@ async fn submit_token_learns_nothing_from_a_guess_but_the_id_of_a_valid_report()
     let reply = send_report("report", "case-1", "d-1", other_time).await;
     reply.assert_problem(409, "report_id_conflict", Some("confirmed_at"));
 }
+
+/// Returns a node with the report `import-1`, and without an audit entry.
+async fn start_node_with_imported_report() -> TestNode {
+    let node = start_node(false, false).await;
+    let report = create_report("import-1", "d-1", "2025-01-01T00:00:00Z");
+    assert_eq!(
+        node.send_request("POST /v1/reports", report).await.status,
+        201
+    );
+    node.backend.audit_events.lock().clear();
+    node
+}
+
+async fn get_report_state(node: &TestNode, report_id: &str) -> Reply {
+    let route = format!("GET /v1/report-state?report_id={report_id}");
+    node.send_with_token(&route, Some("submit"), "").await
+}
+
+#[tokio::test]
+async fn report_state_discloses_a_report_only_with_an_audit_entry() {
+    let node = start_node_with_imported_report().await;
+    for (report_id, expected_state) in [("import-1", json!("live")), ("import-2", Value::Null)] {
+        let reply = get_report_state(&node, report_id).await;
+        assert_eq!(reply.parse_json()["state"], expected_state);
+    }
+    let events = node.backend.audit_events.lock().clone();
+    assert_eq!(events.len(), 1);
+    assert_eq!(
+        (&*events[0].caller, events[0].action.as_str()),
+        ("submit", "read")
+    );
+    assert_eq!(events[0].report_ids, ["import-1"]);
+    (node.backend.is_audit_log_unavailable).store(true, Ordering::SeqCst);
+    assert_eq!(get_report_state(&node, "import-1").await.status, 503);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the responses confirm the guess")]
+async fn known_issue_submit_token_cannot_confirm_a_guess_of_a_whole_report() {
+    let node = start_node_with_imported_report().await;
+    let mut responses = Vec::new();
+    for (derived_id, device) in [("import-1", "d-1"), ("import-2", "d-2")] {
+        let report = create_report("import-1", device, "2025-01-01T00:00:00Z").to_string();
+        let save = node.send_with_token("POST /v1/reports", Some("submit"), &report);
+        responses.push((
+            save.await.status,
+            get_report_state(&node, derived_id).await.text,
+        ));
+    }
+    assert!(
+        responses[0] == responses[1],
+        "the responses confirm the guess: {responses:?}"
+    );
+}
