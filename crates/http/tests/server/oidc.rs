@@ -183,16 +183,22 @@ async fn token_that_has_expired_by_either_clock_is_not_accepted() {
     const HOUR_MS: i64 = 3_600_000;
     let (provider, key) = start_provider().await;
     let node = start_node(provider.create_settings()).await;
-    // The times are in hours from the wall clock's.
+    // The times are in hours from the wall clock's. These two stand for `TimeRange::UNKNOWN`.
+    const UNKNOWN: [i64; 2] = [i64::MIN, i64::MAX];
     for (expiry, [earliest, latest], expected_status, has_verdict) in [
         (1, [2, 2], 503, false),
         (-1, [-2, -2], 503, false),
         (-1, [0, 0], 401, false),
         (1, [0, 2], 200, false),
         (1, [-720, 0], 200, true),
+        (-1, UNKNOWN, 401, false),
+        (1, UNKNOWN, 200, true),
     ] {
         let now_ms = Timestamp::now().as_millisecond();
-        let range = TimeRange::between(now_ms + earliest * HOUR_MS, now_ms + latest * HOUR_MS);
+        let range = match [earliest, latest] {
+            UNKNOWN => TimeRange::UNKNOWN,
+            _ => TimeRange::between(now_ms + earliest * HOUR_MS, now_ms + latest * HOUR_MS),
+        };
         *node.backend.time_range.lock() = Some(range);
         let mut claims = provider.create_claims();
         claims["exp"] = json!((now_ms + expiry * HOUR_MS) / 1000);
