@@ -1,16 +1,21 @@
 //! The server's certificate, which can be replaced while it runs.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 
+use jiff::Timestamp;
+use nilhaven_config::CertificateValidity;
+use nilhaven_transport::ClientTrust;
 use nilhaven_transport::certificates::TlsIdentity;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::CertificateDer;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
+use webpki::EndEntityCert;
 
-use crate::ClientVerifier;
+use crate::client_certificates::{ClientVerifier, HandshakeVerifier};
 
 /// The certificate chain and private key that each TLS handshake uses.
 #[derive(Debug)]
@@ -38,19 +43,75 @@ impl ServerCertificate {
         self.current.read().cert.clone()
     }
 
-    pub(crate) fn create_acceptor(
+    /// Appends the unexpired certificates in use that continue `chain`, which may be half written.
+    pub fn complete_chain(&self, chain: &mut Vec<CertificateDer<'static>>) {
+        let Some(last) = (chain
+            .last()
+            .and_then(|der| EndEntityCert::try_from(der).ok()))
+        .filter(|last| last.issuer() != last.subject()) else {
+            return;
+        };
+        let is_issuer = |der: &CertificateDer| {
+            EndEntityCert::try_from(der).is_ok_and(|ca| ca.subject() == last.issuer())
+        };
+        let issuers = (self.get_chain().into_iter().skip(1))
+            .skip_while(|der| !is_issuer(der))
+            .take_while(|der| {
+                CertificateValidity::from_chain(from_ref(der)).contains(Timestamp::now())
+            });
+        chain.extend(Vec::from_iter(issuers));
+    }
+
+    fn create_acceptor(
         self: Arc<Self>,
-        client_verifier: Option<Arc<ClientVerifier>>,
+        trust: Option<Arc<ClientTrust>>,
     ) -> Result<TlsAcceptor, rustls::Error> {
         let builder = rustls::ServerConfig::builder_with_provider(self.provider.clone())
             .with_safe_default_protocol_versions()?;
-        let builder = match client_verifier {
-            Some(verifier) => builder.with_client_cert_verifier(verifier),
+        let builder = match trust {
+            Some(trust) => {
+                builder.with_client_cert_verifier(Arc::new(HandshakeVerifier::new(trust)))
+            }
             None => builder.with_no_client_auth(),
         };
         let mut config = builder.with_cert_resolver(self);
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(TlsAcceptor::from(Arc::new(config)))
+    }
+}
+
+/// Creates an acceptor for each trust of the client verifier.
+pub(crate) struct AcceptorCache {
+    certificate: Arc<ServerCertificate>,
+    client_verifier: Option<Arc<ClientVerifier>>,
+    current: Mutex<(Option<Arc<ClientTrust>>, TlsAcceptor)>,
+}
+
+impl AcceptorCache {
+    pub(crate) fn new(
+        certificate: Arc<ServerCertificate>,
+        client_verifier: Option<Arc<ClientVerifier>>,
+    ) -> Result<Self, rustls::Error> {
+        let trust = client_verifier.as_deref().map(ClientVerifier::get_trust);
+        let acceptor = certificate.clone().create_acceptor(trust.clone())?;
+        Ok(Self {
+            certificate,
+            client_verifier,
+            current: Mutex::new((trust, acceptor)),
+        })
+    }
+
+    pub(crate) fn get_acceptor(&self) -> Result<TlsAcceptor, rustls::Error> {
+        let mut current = self.current.lock();
+        let trust = self
+            .client_verifier
+            .as_deref()
+            .map(ClientVerifier::get_trust);
+        if trust.as_ref().map(Arc::as_ptr) != current.0.as_ref().map(Arc::as_ptr) {
+            let acceptor = self.certificate.clone().create_acceptor(trust.clone())?;
+            *current = (trust, acceptor);
+        }
+        Ok(current.1.clone())
     }
 }
 

@@ -22,10 +22,21 @@ use sha2::{Digest, Sha256};
 
 use crate::response::Rejection;
 
+/// Above this size, a handshake names no CA. Java rejects a message of over 32 KiB.
+const MAX_SUBJECT_BYTES: usize = 16 * 1024;
+
 /// The verifier of client certificates, whose trust can be replaced while the server runs.
 #[derive(Debug)]
 pub struct ClientVerifier {
     trust: ArcSwap<ClientTrust>,
+}
+
+/// Verifies the handshakes under one trust, because rustls borrows the names of its CAs.
+#[derive(Debug)]
+pub(crate) struct HandshakeVerifier {
+    trust: Arc<ClientTrust>,
+    /// A client that has several certificates selects one by these names.
+    ca_subjects: Vec<DistinguishedName>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -73,8 +84,12 @@ impl ClientVerifier {
     pub fn new(trust: ClientTrust) -> Self {
         Self {
             trust: ArcSwap::from_pointee(trust),
-            algorithms: nilhaven_transport::get_crypto_provider().signature_verification_algorithms,
         }
+    }
+
+    /// Returns the trust in use.
+    pub fn get_trust(&self) -> Arc<ClientTrust> {
+        self.trust.load_full()
     }
 
     /// Applies `trust` to new connections, and to the next request of each open one.
@@ -151,13 +166,28 @@ fn convert_error(error: webpki::Error) -> CertificateError {
     }
 }
 
-impl ClientCertVerifier for ClientVerifier {
+impl HandshakeVerifier {
+    pub(crate) fn new(trust: Arc<ClientTrust>) -> Self {
+        let mut ca_subjects = trust.list_anchor_subjects();
+        let sizes = ca_subjects.iter().map(|subject| subject.as_ref().len());
+        if sizes.sum::<usize>() > MAX_SUBJECT_BYTES {
+            ca_subjects.clear();
+        }
+        Self {
+            trust,
+            ca_subjects,
+            algorithms: nilhaven_transport::get_crypto_provider().signature_verification_algorithms,
+        }
+    }
+}
+
+impl ClientCertVerifier for HandshakeVerifier {
     fn client_auth_mandatory(&self) -> bool {
         false
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
+        &self.ca_subjects
     }
 
     fn verify_client_cert(
@@ -167,7 +197,7 @@ impl ClientCertVerifier for ClientVerifier {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         let wall_time = Timestamp::from_second(now.as_secs() as i64).unwrap_or(Timestamp::MAX);
-        list_periods(&self.trust.load(), leaf, intermediates, wall_time).map_err(convert_error)?;
+        list_periods(&self.trust, leaf, intermediates, wall_time).map_err(convert_error)?;
         Ok(ClientCertVerified::assertion())
     }
 
@@ -228,8 +258,9 @@ mod tests {
             chain.push(certificate.unwrap().into());
         }
         let verifier = ClientVerifier::new(ClientTrust::new(&anchors, &[]).unwrap());
+        let handshake_verifier = HandshakeVerifier::new(verifier.get_trust());
         for wall_time in [UnixTime::since_unix_epoch(Duration::ZERO), UnixTime::now()] {
-            (verifier.verify_client_cert(&chain[0], &chain[1..], wall_time)).unwrap();
+            (handshake_verifier.verify_client_cert(&chain[0], &chain[1..], wall_time)).unwrap();
         }
         let certificate = ClientCertificate::from_chain(&chain);
         for (year, is_valid) in [(2003, false), (2005, true), (2007, true), (2009, false)] {

@@ -13,11 +13,11 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 
 use crate::ServerOptions;
 use crate::body::{RequestBody, is_compression};
+use crate::certificate::AcceptorCache;
 use crate::client_certificates::ClientCertificate;
 use crate::connection_table::ConnectionState;
 use crate::handshake::accept_tls;
@@ -40,7 +40,7 @@ type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 /// The state that all connections of a server share.
 pub(crate) struct ConnectionServer<R> {
     router: Arc<R>,
-    acceptor: Option<TlsAcceptor>,
+    acceptor: Option<AcceptorCache>,
     builder: Builder<TokioExecutor>,
     header_timeout: Duration,
     body_timeout: Duration,
@@ -48,7 +48,7 @@ pub(crate) struct ConnectionServer<R> {
 }
 
 impl<R: Router> ConnectionServer<R> {
-    pub(crate) fn new(router: R, acceptor: Option<TlsAcceptor>, options: &ServerOptions) -> Self {
+    pub(crate) fn new(router: R, acceptor: Option<AcceptorCache>, options: &ServerOptions) -> Self {
         let mut builder = Builder::new(TokioExecutor::new());
         builder
             .http1()
@@ -87,7 +87,8 @@ impl<R: Router> ConnectionServer<R> {
         let header_deadline = Instant::now() + self.header_timeout;
         // Boxed, so that a connection's task does not reserve memory for both stream types.
         match &self.acceptor {
-            Some(acceptor) => {
+            Some(cache) => {
+                let acceptor = cache.get_acceptor()?;
                 let (connection, mut byte_count) = (state.clone(), 0_usize);
                 let stream = InspectReader::new(stream, move |bytes| {
                     byte_count = byte_count.saturating_add(bytes.len());
@@ -95,7 +96,7 @@ impl<R: Router> ConnectionServer<R> {
                         connection.mark_buffering();
                     }
                 });
-                let stream = timeout_at(header_deadline, accept_tls(acceptor, stream)).await??;
+                let stream = timeout_at(header_deadline, accept_tls(&acceptor, stream)).await??;
                 if let Some(certificate) =
                     (stream.get_ref().1.peer_certificates()).and_then(ClientCertificate::from_chain)
                 {

@@ -9,6 +9,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use crate::certificate::AcceptorCache;
 use crate::connection::ConnectionServer;
 use crate::connection_table::ConnectionTable;
 use crate::exposition::{install_metrics_recorder, run_metrics_upkeep};
@@ -175,7 +176,7 @@ fn start_server(
     let certificate = tls.map(ServerCertificate::new).transpose()?.map(Arc::new);
     let acceptor = certificate
         .clone()
-        .map(|certificate| certificate.create_acceptor(options.client_verifier.clone()))
+        .map(|certificate| AcceptorCache::new(certificate, options.client_verifier.clone()))
         .transpose()?;
     let server = Arc::new(ConnectionServer::new(router, acceptor, &options));
     let (shutdown_sender, mut shutdown) = watch::channel(());

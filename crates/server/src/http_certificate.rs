@@ -1,4 +1,6 @@
 //! Reloads the certificate of the HTTP API and its trust in clients when their files change or on SIGHUP, and reports its expiry.
+//!
+//! Only SIGHUP shows that the files are complete. Any other reload keeps the lists and issuers that they lack.
 
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
@@ -8,7 +10,7 @@ use jiff::Timestamp;
 use nilhaven_config::{CertificateValidity, HttpSection};
 use nilhaven_http::{ClientVerifier, HttpServer, ServerCertificate};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
@@ -16,21 +18,39 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 /// The inode, the size and the change time of each file of `http.tls`, if it exists.
 type FileVersions = Vec<Option<(u64, u64, i64, i64)>>;
 
+/// Why the files are read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trigger {
+    Signal,
+    /// They have changed, and then stayed the same for an interval. An updated Kubernetes secret sends no signal.
+    Change,
+    /// They are as in the last load, which is repeated if it has failed.
+    Retry,
+}
+
 /// Handles SIGHUP, which would otherwise end the process.
 pub(crate) struct CertificateReloader {
     hangups: Signal,
     http: HttpSection,
     /// As of the start of the last load.
     loaded_versions: FileVersions,
+    /// As of the last poll.
+    polled_versions: FileVersions,
+    has_trust_failed: bool,
+    has_certificate_failed: bool,
 }
 
 impl CertificateReloader {
     /// Installs the signal handler. A signal before [`Self::start`] takes effect then.
     pub(crate) fn install(http: &HttpSection) -> anyhow::Result<Self> {
+        let versions = read_file_versions(http);
         Ok(Self {
             hangups: signal(SignalKind::hangup())?,
             http: http.clone(),
-            loaded_versions: read_file_versions(http),
+            loaded_versions: versions.clone(),
+            polled_versions: versions,
+            has_trust_failed: false,
+            has_certificate_failed: false,
         })
     }
 
@@ -41,88 +61,118 @@ impl CertificateReloader {
         tokio::spawn(async move {
             let reload_failure = metrics::gauge!("nilhaven_http_tls_reload_failed");
             reload_failure.set(0);
-            loop {
-                report_validity(certificate.as_deref());
-                if timeout(WARNING_INTERVAL, self.wait_for_change())
-                    .await
-                    .is_err()
-                {
-                    continue;
-                }
-                let Some(certificate) = &certificate else {
+            report_validity(certificate.as_deref());
+            let Some(certificate) = certificate else {
+                while self.hangups.recv().await.is_some() {
                     tracing::info!("ignoring SIGHUP, because http.tls is not set");
-                    continue;
-                };
-                let is_loaded = self
-                    .reload_all(certificate, client_verifier.as_deref())
-                    .await;
-                reload_failure.set(u8::from(!is_loaded));
+                }
+                return;
+            };
+            let mut reported_at = Instant::now();
+            loop {
+                if let Some(trigger) = self.poll_files().await {
+                    if let Some(verifier) = &client_verifier {
+                        self.maintain_client_trust(verifier, trigger).await;
+                    }
+                    self.maintain_certificate(&certificate, trigger).await;
+                    reload_failure.set(u8::from(
+                        self.has_trust_failed || self.has_certificate_failed,
+                    ));
+                }
+                if reported_at.elapsed() >= WARNING_INTERVAL {
+                    report_validity(Some(&certificate));
+                    reported_at = Instant::now();
+                }
             }
         });
     }
 
-    /// Returns on SIGHUP, or once the files have changed and then stayed the same for an interval.
-    /// An updated Kubernetes secret sends no signal.
-    async fn wait_for_change(&mut self) {
-        let mut previous_versions = self.loaded_versions.clone();
-        loop {
-            let has_signal = tokio::select! {
-                Some(()) = self.hangups.recv() => true,
-                () = sleep(POLL_INTERVAL), if self.http.tls.is_some() => false,
-                else => std::future::pending().await,
-            };
-            let http = self.http.clone();
-            let versions = tokio::task::spawn_blocking(move || read_file_versions(&http));
-            let versions = versions.await.unwrap_or_default();
-            if has_signal || versions != self.loaded_versions && versions == previous_versions {
-                self.loaded_versions = versions;
-                return;
-            }
-            previous_versions = versions;
+    /// Waits for SIGHUP or one interval. Returns `None` while the files are changing.
+    async fn poll_files(&mut self) -> Option<Trigger> {
+        let has_signal = tokio::select! {
+            Some(()) = self.hangups.recv() => true,
+            () = sleep(POLL_INTERVAL) => false,
+        };
+        let http = self.http.clone();
+        let versions = tokio::task::spawn_blocking(move || read_file_versions(&http));
+        let versions = versions.await.unwrap_or_default();
+        let previous_versions = std::mem::replace(&mut self.polled_versions, versions.clone());
+        let trigger = match has_signal {
+            true => Trigger::Signal,
+            false if versions != previous_versions => return None,
+            false if versions != self.loaded_versions => Trigger::Change,
+            false => Trigger::Retry,
+        };
+        self.loaded_versions = versions;
+        Some(trigger)
+    }
+
+    async fn maintain_client_trust(&mut self, verifier: &ClientVerifier, trigger: Trigger) {
+        if trigger == Trigger::Retry && !self.has_trust_failed {
+            return;
+        }
+        let result = self.reload_client_trust(verifier, trigger).await;
+        self.has_trust_failed = result.is_err();
+        match result {
+            Ok(()) => tracing::info!("reloaded http.tls.client_ca and client_crl"),
+            Err(_) if trigger == Trigger::Retry => {}
+            Err(error) => tracing::error!(
+                error = format!("{error:#}"),
+                "cannot reload http.tls.client_ca and client_crl; the previous ones stay in use"
+            ),
         }
     }
 
-    /// Returns whether every file was loaded.
-    async fn reload_all(
-        &self,
-        certificate: &ServerCertificate,
-        client_verifier: Option<&ClientVerifier>,
-    ) -> bool {
-        let mut is_trust_loaded = true;
-        if let Some(verifier) = client_verifier {
-            let result = self.reload_client_trust(verifier).await;
-            is_trust_loaded = result.is_ok();
-            match result {
-                Ok(()) => tracing::info!("reloaded http.tls.client_ca and client_crl"),
-                Err(error) => tracing::error!(
-                    error = format!("{error:#}"),
-                    "cannot reload http.tls.client_ca and client_crl; the previous ones stay in use"
-                ),
-            }
+    async fn maintain_certificate(&mut self, certificate: &ServerCertificate, trigger: Trigger) {
+        if trigger == Trigger::Retry && !self.has_certificate_failed {
+            return;
         }
-        let result = self.reload_files(certificate).await;
-        match &result {
+        let result = self.reload_files(certificate, trigger).await;
+        self.has_certificate_failed = result.is_err();
+        match result {
             Ok(not_after) => tracing::info!(%not_after, "reloaded the HTTP certificate"),
+            Err(_) if trigger == Trigger::Retry => return,
             Err(error) => tracing::error!(
                 error = format!("{error:#}"),
                 "cannot reload the HTTP certificate; the previous one stays in use"
             ),
         }
-        is_trust_loaded && result.is_ok()
+        report_validity(Some(certificate));
     }
 
-    async fn reload_client_trust(&self, verifier: &ClientVerifier) -> anyhow::Result<()> {
+    async fn reload_client_trust(
+        &self,
+        verifier: &ClientVerifier,
+        trigger: Trigger,
+    ) -> anyhow::Result<()> {
         let http = self.http.clone();
         let trust = tokio::task::spawn_blocking(move || http.load_client_trust()).await??;
-        verifier.set_trust(trust.context("http.tls.client_ca is not set")?);
+        let mut trust = trust.context("http.tls.client_ca is not set")?;
+        if trigger != Trigger::Signal {
+            let list_count = trust.inherit_revocations(&verifier.get_trust());
+            if list_count > 0 {
+                tracing::warn!(
+                    list_count,
+                    "http.tls.client_crl lacks earlier revocation lists, which stay in use until SIGHUP"
+                );
+            }
+        }
+        verifier.set_trust(trust);
         Ok(())
     }
 
     /// Returns the expiry time of the new certificate.
-    async fn reload_files(&self, certificate: &ServerCertificate) -> anyhow::Result<Timestamp> {
+    async fn reload_files(
+        &self,
+        certificate: &ServerCertificate,
+        trigger: Trigger,
+    ) -> anyhow::Result<Timestamp> {
         let http = self.http.clone();
         let identity = tokio::task::spawn_blocking(move || http.load_tls()).await??;
-        let identity = identity.context("http.tls is not set")?;
+        let mut identity = identity.context("http.tls is not set")?;
+        if trigger != Trigger::Signal {
+            certificate.complete_chain(&mut identity.certificate_chain);
+        }
         let validity = CertificateValidity::from_server_chain(&identity.certificate_chain);
         let now = Timestamp::now();
         ensure!(

@@ -1,5 +1,9 @@
 //! Which certificates of HTTP clients a node trusts.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use rustls::DistinguishedName;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, TrustAnchor, UnixTime};
 use webpki::{
     CertRevocationList, EndEntityCert, Error, KeyUsage, OwnedCertRevocationList,
@@ -12,8 +16,12 @@ use crate::tls::PROVIDER;
 #[derive(Debug)]
 pub struct ClientTrust {
     anchors: Vec<TrustAnchor<'static>>,
+    /// The certificate of each anchor.
+    anchor_certificates: Vec<CertificateDer<'static>>,
     /// If there is any, the issuer of each client's certificate must have one.
-    revocation_lists: Vec<CertRevocationList<'static>>,
+    revocation_lists: Vec<Arc<CertRevocationList<'static>>>,
+    /// The certificates that are no anchors, because they or their issuers are revoked.
+    revoked_cas: Vec<CertificateDer<'static>>,
 }
 
 /// Why a [`ClientTrust`] could not be created. Each variant has the item's number, from 1.
@@ -41,16 +49,59 @@ impl ClientTrust {
                 .map_err(|cause| ClientTrustError::Certificate(number, cause))
         });
         let lists = (1..).zip(revocation_lists).map(|(number, der)| {
-            (OwnedCertRevocationList::from_der(der).map(CertRevocationList::from))
+            (OwnedCertRevocationList::from_der(der).map(|list| Arc::new(list.into())))
                 .map_err(|cause| ClientTrustError::RevocationList(number, cause))
         });
         let mut trust = Self {
             anchors: anchors.collect::<Result<_, _>>()?,
+            anchor_certificates: (ca_certificates.iter().map(|der| der.clone().into_owned()))
+                .collect(),
             revocation_lists: lists.collect::<Result<_, _>>()?,
+            revoked_cas: Vec::new(),
         };
-        let mut is_revoked = trust.find_revoked_cas(ca_certificates).into_iter();
-        trust.anchors.retain(|_| is_revoked.next() == Some(false));
+        trust.remove_revoked_anchors();
         Ok(trust)
+    }
+
+    /// Adds the lists of `previous` that none of `self` replaces, and returns their number. The n-th list
+    /// of an issuer replaces its previous n-th list, so files that are half written end no revocation.
+    pub fn inherit_revocations(&mut self, previous: &Self) -> usize {
+        let mut previous_counts = HashMap::<&[u8], usize>::new();
+        let inherited_lists = Vec::from_iter(previous.revocation_lists.iter().filter(|list| {
+            let count = previous_counts.entry(list.issuer()).or_default();
+            *count += 1;
+            *count > self.iter_lists(list.issuer()).count()
+        }));
+        let inherited_count = inherited_lists.len();
+        self.revocation_lists
+            .extend(inherited_lists.into_iter().cloned());
+        for ca in &previous.revoked_cas {
+            if !self.revoked_cas.contains(ca) && !self.anchor_certificates.contains(ca) {
+                self.revoked_cas.push(ca.clone());
+            }
+        }
+        self.remove_revoked_anchors();
+        inherited_count
+    }
+
+    /// Returns the subjects of the anchors.
+    pub fn list_anchor_subjects(&self) -> Vec<DistinguishedName> {
+        (self.anchors.iter())
+            .map(|anchor| DistinguishedName::in_sequence(&anchor.subject))
+            .collect()
+    }
+
+    fn remove_revoked_anchors(&mut self) {
+        let certificates = [&self.anchor_certificates[..], &self.revoked_cas].concat();
+        let is_revoked = self.find_revoked_cas(&certificates);
+        for index in (0..self.anchors.len())
+            .rev()
+            .filter(|&index| is_revoked[index])
+        {
+            self.anchors.remove(index);
+            self.revoked_cas
+                .push(self.anchor_certificates.remove(index));
+        }
     }
 
     /// Returns for each certificate whether a list revokes it, or an issuer of it among the others.
@@ -151,7 +202,7 @@ impl ClientTrust {
     }
 
     fn iter_lists(&self, issuer: &[u8]) -> impl Iterator<Item = &CertRevocationList<'static>> {
-        (self.revocation_lists.iter()).filter(move |list| list.issuer() == issuer)
+        (self.revocation_lists.iter().map(Arc::as_ref)).filter(move |list| list.issuer() == issuer)
     }
 }
 

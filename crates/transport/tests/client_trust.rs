@@ -127,3 +127,53 @@ fn revoked_ca_in_a_chain_file_is_no_anchor_and_nor_are_those_below_it() {
         }
     }
 }
+
+#[test]
+fn no_prefix_of_the_files_ends_an_inherited_revocation() {
+    let root = create_authority("root", 1, None);
+    let middle = create_authority("middle", 2, Some(&root));
+    let below_middle = create_authority("below middle", 3, Some(&middle));
+    let issuer = create_authority("issuer", 4, Some(&root));
+    let anchors = [&issuer, &below_middle, &middle, &root].map(|ca| ca.der().clone());
+    let lists = [
+        create_list(&below_middle, &[]),
+        create_list(&middle, &[]),
+        create_list(&issuer, &[7]),
+        create_list(&issuer, &[8]),
+        create_list(&root, &[2]),
+    ];
+    let revoked_chains = [
+        vec![issue_leaf(&issuer, 7)],
+        vec![issue_leaf(&issuer, 8)],
+        vec![issue_leaf(&middle, 9), middle.der().clone()],
+        vec![issue_leaf(&below_middle, 9)],
+    ];
+    let mut previous = ClientTrust::new(&anchors, &lists).unwrap();
+    for anchor_count in 1..=anchors.len() {
+        for list_count in 1..=lists.len() {
+            let mut trust =
+                ClientTrust::new(&anchors[..anchor_count], &lists[..list_count]).unwrap();
+            let inherited_count = trust.inherit_revocations(&previous);
+            for chain in &revoked_chains {
+                assert!(
+                    find_fault(&trust, chain).is_some(),
+                    "{anchor_count} {list_count}"
+                );
+            }
+            assert_eq!(find_fault(&trust, &[issue_leaf(&issuer, 9)]), None);
+            assert_eq!(inherited_count, lists.len() - list_count);
+            previous = trust;
+        }
+    }
+}
+
+#[test]
+fn replaced_list_is_not_inherited() {
+    let ca = create_authority("ca", 1, None);
+    let [previous, mut trust] = [7, 8].map(|serial_number| {
+        ClientTrust::new(&[ca.der().clone()], &[create_list(&ca, &[serial_number])]).unwrap()
+    });
+    assert_eq!(trust.inherit_revocations(&previous), 0);
+    assert_eq!(find_fault(&trust, &[issue_leaf(&ca, 7)]), None);
+    assert_eq!(find_fault(&trust, &[issue_leaf(&ca, 8)]), Some(CertRevoked));
+}
