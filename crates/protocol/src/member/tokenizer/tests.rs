@@ -474,3 +474,34 @@ fn a_silent_server_costs_a_query_no_round_trip_and_becomes_suspect() {
     }));
     assert_eq!(suspects, [0]);
 }
+
+#[test]
+fn background_queries_take_no_room_in_the_window() {
+    use crate::member::gateway::{Gateway, Query};
+
+    let mut fixture = Fixture::new(0);
+    let mut gateway = Gateway::new(nilhaven_crypto::FingerprintKey::from_bytes([1; 32]));
+    let mut now = Now {
+        monotonic: fixture.now,
+        unix_ms: 0,
+    };
+    for (ticket, is_background) in [(0, true), (1, false), (2, true)] {
+        let query = Query {
+            query_id: crate::query::QueryId([ticket; 16]),
+            identifiers: [[ticket][..].into()].into_iter().collect(),
+            timeout: None,
+            is_retry_only: false,
+            requires_complete: false,
+            is_background,
+            needs_former_format: false,
+            lookup: None,
+        };
+        let context = &mut fixture.context;
+        gateway.start_query(ticket.into(), None, query, now.monotonic, context, now);
+    }
+    assert_eq!(gateway.count_live_queries(), 1);
+    now.monotonic += GATEWAY_TIMEOUT;
+    gateway.handle_timeout(&mut fixture.tokenizer, &mut fixture.context, now);
+    assert!(gateway.is_idle());
+    assert_eq!(gateway.count_live_queries(), 0);
+}

@@ -3,6 +3,8 @@
 
 mod background;
 mod queue_delay;
+mod rate_history;
+mod recovery_probe;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -11,6 +13,8 @@ use std::sync::Arc;
 
 use self::background::{BackgroundFeedback, BackgroundRate};
 use self::queue_delay::{CoreUse, QueueDelay};
+use self::rate_history::RateHistory;
+use self::recovery_probe::RecoveryProbe;
 use self::window::{Feedback, Window};
 use super::{
     AdmissionFilter, GATEWAY_TIMEOUT, MAX_SLACK, MIN_MARGIN, QUERY_DEADLINE, STALL_TIMEOUT,
@@ -53,6 +57,8 @@ const COLLAPSE_FRACTIONS: [f64; 2] = [0.8, 0.5];
 const HIDDEN_QUEUE_TIMEOUT_FRACTION: f64 = 0.8;
 /// The load of such a queue.
 const HIDDEN_QUEUE_LOAD: f64 = 2.0;
+/// The part of that load which remains without slow queries. They show late, so the window must grow slowly.
+const MIN_HIDDEN_QUEUE_HARM: f64 = 0.25;
 /// The fraction of forwarded queries that an overloaded uplink node refuses.
 const UPLINK_REFUSAL_FRACTION: f64 = 0.02;
 /// The load in that state: the window exists and does not grow, but that node's does the limiting.
@@ -91,6 +97,7 @@ pub(crate) struct CongestionController {
     /// The queue delay that is tolerated however many queries are slow.
     target: Micros,
     window: Option<Window>,
+    recovery_probe: RecoveryProbe,
     background_rate: BackgroundRate,
     queue_delay: QueueDelay,
     /// The part of that delay which a smaller window has not shortened.
@@ -115,6 +122,9 @@ pub(crate) struct CongestionController {
     uplink_refusals: Rate,
     /// The admitted rate over about half a second without congestion.
     served_rate: f64,
+    rate_history: RateHistory,
+    /// Whether the window limits a gradual rise whose queue shows only in slow queries.
+    has_exceeded_rate: bool,
     updated_at: Micros,
     /// Until when no capacity is spare.
     scarce_until: Micros,
@@ -135,6 +145,7 @@ impl CongestionController {
             )),
             target: Micros::from(tuning.max_standing_delay_ms) * MILLISECOND / DELAY_RATIO,
             window: None,
+            recovery_probe: RecoveryProbe::default(),
             background_rate: BackgroundRate::default(),
             queue_delay: QueueDelay::default(),
             constant_delay: 0,
@@ -151,6 +162,8 @@ impl CongestionController {
             lasting_timeout_fraction: 0.0,
             uplink_refusals: Rate::default(),
             served_rate: 0.0,
+            rate_history: RateHistory::default(),
+            has_exceeded_rate: false,
             updated_at: 0,
             scarce_until: 0,
             delayed_at: 0,
@@ -258,7 +271,7 @@ impl CongestionController {
         self.queue_delay.add_sample(delay, now);
     }
 
-    /// Takes a verdict that was ready `spare_time` before its deadline.
+    /// Takes a live verdict that was ready `spare_time` before its deadline.
     pub fn observe_answer(&mut self, spare_time: Micros) {
         match spare_time < MAX_SLACK {
             true => self.slow_answers.count += 1,
@@ -349,6 +362,9 @@ impl CongestionController {
             > UPLINK_REFUSAL_FRACTION * self.admissions.per_second.max(RATE_NOISE);
         let min_load = if self.has_hidden_queue() {
             HIDDEN_QUEUE_LOAD
+        } else if self.has_exceeded_rate && is_binding {
+            HIDDEN_QUEUE_LOAD
+                * (slow_fraction / FULL_SLOW_FRACTION).clamp(MIN_HIDDEN_QUEUE_HARM, 1.0)
         } else {
             UPLINK_REFUSAL_LOAD * f64::from(is_uplink_overloaded)
         };
@@ -374,6 +390,13 @@ impl CongestionController {
         let finish_rate = (self.timely_answers.update(elapsed) + slow_rate).max(RATE_NOISE);
         let timeout_fraction = timeout_rate / finish_rate;
         self.lasting_timeout_fraction += (timeout_fraction - self.lasting_timeout_fraction) / 8.0;
+        self.rate_history.add_sample(rate, timeout_fraction);
+        self.has_exceeded_rate &= self.window.is_some();
+        if let Some(exceeded_rate) = self.rate_history.find_exceeded_rate() {
+            self.has_exceeded_rate = true;
+            // Anything beyond that rate is now a surge.
+            self.served_rate = self.served_rate.min(exceeded_rate / SURGE_FACTOR);
+        }
         let (load, is_fatal) = self.compute_load(slow_rate / finish_rate, path_time);
         let queue_margin = (self.delay / 2).min(STALL_TIMEOUT) * Micros::from(is_fatal);
         self.timeout_margin =
@@ -420,6 +443,13 @@ impl CongestionController {
             }
         }
         self.window.take_if(|window| window.is_expired(now));
+        let has_timeouts = timeout_fraction > MAX_TIMEOUT_FRACTION;
+        if self.get_window().is_none() {
+            self.recovery_probe.observe_service(self.served_rate, now);
+        } else if (self.recovery_probe).poll_probe(&feedback, has_timeouts, now) {
+            self.window = None;
+            self.served_rate = self.served_rate.max(self.recovery_probe.served_rate);
+        }
         if load > 1.0 {
             // The capacity may have fallen.
             self.served_rate *= 0.98;
@@ -437,7 +467,10 @@ impl CongestionController {
         }
         self.filter.set_spare_capacity(now >= self.scarce_until);
         let feedback = BackgroundFeedback {
-            has_queue: has_queue || timeout_fraction > MAX_TIMEOUT_FRACTION,
+            // Live queries wait in the same queue, so background ones yield at its first sign.
+            has_queue: has_queue
+                || timeout_fraction > MAX_TIMEOUT_FRACTION
+                || self.queue_delay.get_newest(now) > self.target + self.constant_delay,
             has_refused: self.filter.take_background_refusal(),
         };
         self.background_rate.adjust_rate(&feedback, elapsed);

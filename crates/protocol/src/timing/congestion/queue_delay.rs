@@ -70,13 +70,22 @@ impl QueueDelay {
         now < self.sampled_at + QUERY_DEADLINE / 2
     }
 
-    /// Returns the delay, or 0 unless [`Self::is_measured`].
-    pub fn get(&self, uses_mean: bool, now: Micros) -> Micros {
+    fn subtract_baseline(&self, delay: Micros, now: Micros) -> Micros {
         let baseline = match self.first_sampled_at {
             _ if !self.is_measured(now) => return 0,
             Some(time) if now >= time + FIRST_BASELINE_TIME => self.baseline.get(),
             _ => None,
         };
+        delay.saturating_sub(baseline.unwrap_or_default())
+    }
+
+    /// Returns the least delay of the newest samples, which shows a queue sooner than [`Self::get`], but some pauses too.
+    pub fn get_newest(&self, now: Micros) -> Micros {
+        self.subtract_baseline(self.newest.get().unwrap_or_default(), now)
+    }
+
+    /// Returns the delay, or 0 unless [`Self::is_measured`].
+    pub fn get(&self, uses_mean: bool, now: Micros) -> Micros {
         let delay = match uses_mean {
             true => (self.sum / self.weight) as Micros,
             false => (self.standing.get().unwrap_or_default()).max(
@@ -86,7 +95,7 @@ impl QueueDelay {
                     .saturating_sub(MAX_SLACK),
             ),
         };
-        delay.saturating_sub(baseline.unwrap_or_default())
+        self.subtract_baseline(delay, now)
     }
 }
 

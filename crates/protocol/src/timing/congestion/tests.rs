@@ -156,6 +156,17 @@ fn a_standing_delay_refuses_nothing_while_queries_finish_in_time() {
 }
 
 #[test]
+#[should_panic(expected = "refusals without a timeout")]
+fn known_issue_a_longer_route_causes_refusals_although_no_query_times_out() {
+    let mut model = Model::new();
+    model.offer_queries(5, 3_000);
+    (model.link_delay, model.sync_time) = (20 * MILLISECOND, 40 * MILLISECOND);
+    let counts = model.offer_queries(5, 4_000);
+    assert_eq!(counts.timeout_count, 0);
+    assert_eq!(counts.refusal_count, 0, "refusals without a timeout");
+}
+
+#[test]
 fn slow_syncs_at_a_usual_rate_refuse_nothing() {
     let mut model = Model::new();
     model.offer_queries(5, 3_000);
@@ -274,11 +285,85 @@ fn the_usual_rate_is_admitted_soon_after_a_burst_although_its_queue_remains() {
 }
 
 #[test]
+fn a_burst_does_not_end_the_limit_on_a_lasting_overload() {
+    let mut model = Model::new();
+    model.offer_queries(9, 3_000);
+    model.offer_queries(40, 400);
+    model.offer_queries(12, 3_000);
+    let counts = model.offer_queries(12, 3_000);
+    assert!(counts.served_fraction >= 0.9, "{counts:?}");
+}
+
+fn create_model_on_saturated_cores() -> Model {
+    let mut model = Model::new();
+    model.controller.observe_waits(ThreadWaits {
+        input: 0,
+        core: 300,
+        contention_percent: 90,
+    });
+    model.offer_queries(8, 3_000);
+    model
+}
+
+#[test]
+fn refusals_end_soon_after_a_short_loss_of_capacity() {
+    let mut model = create_model_on_saturated_cores();
+    // Threads wait at random, and for longer at a higher rate.
+    let mut count_refusals = |sync_time_ms, duration_ms: usize| -> usize {
+        model.sync_time = sync_time_ms * MILLISECOND;
+        let counts = (0..duration_ms / 10).map(|index| {
+            let wait = model.count_queries().min(1_200) as Micros * 25;
+            model.link_delay = wait * Micros::from(index % 2 == 0);
+            model.offer_queries(8, 10).refusal_count
+        });
+        counts.sum()
+    };
+    assert_eq!(count_refusals(35, 3_000), 0);
+    assert!(count_refusals(70, 700) > 0);
+    count_refusals(35, 700);
+    assert_eq!(count_refusals(35, 3_000), 0);
+}
+
+#[test]
+fn a_lasting_loss_of_capacity_is_not_probed_for_ever() {
+    let mut model = create_model_on_saturated_cores();
+    model.capacity_per_ms = 4;
+    model.offer_queries(8, 5_000);
+    let counts = model.offer_queries(8, 20_000);
+    assert!(
+        counts.timeout_count == 0 && counts.served_fraction >= 0.9 * 0.4,
+        "{counts:?}"
+    );
+}
+
+#[test]
 fn a_surge_that_times_out_after_its_first_two_hops_is_limited() {
     let mut model = Model::new();
     model.offer_queries(2, 3_000);
     model.sync_time = 120 * MILLISECOND;
     assert!(model.offer_queries(8, 1_500).refusal_count > 0);
+}
+
+#[test]
+fn a_gradual_rise_that_times_out_after_its_first_two_hops_is_limited() {
+    // The later hops have a queue of their own, which serves 6 queries in a millisecond.
+    let (mut model, mut backlog) = (Model::new(), 0_usize);
+    let mut measure_served_fraction = |count_per_ms: usize, duration_ms: usize| -> f64 {
+        let fractions = (0..duration_ms).map(|_| {
+            model.sync_time = backlog as Micros * MILLISECOND / 6;
+            let counts = model.offer_queries(count_per_ms, 1);
+            backlog = (backlog + count_per_ms - counts.refusal_count).clamp(6, 1_000) - 6;
+            counts.served_fraction / duration_ms as f64
+        });
+        fractions.sum()
+    };
+    for count_per_ms in [4, 5, 6, 7] {
+        measure_served_fraction(count_per_ms, 2_000);
+    }
+    let fraction = measure_served_fraction(8, 10_000) / 0.6;
+    assert!(fraction > 0.9, "{fraction} of the capacity");
+    measure_served_fraction(5, 1_500);
+    assert_eq!(model.offer_queries(5, 1_000).refusal_count, 0);
 }
 
 #[test]

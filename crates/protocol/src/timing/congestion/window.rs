@@ -3,7 +3,7 @@
 use super::queue_delay::CoreUse;
 use super::{RATE_NOISE, SURGE_FACTOR, UPDATE_INTERVAL, push_sample};
 use crate::time::{MILLISECOND, Micros, convert_to_seconds};
-use crate::timing::{GATEWAY_TIMEOUT, QUERY_DEADLINE, STALL_TIMEOUT, TokenBucket};
+use crate::timing::{GATEWAY_TIMEOUT, QUERY_DEADLINE, QUERY_LIFETIME, STALL_TIMEOUT, TokenBucket};
 
 /// The queries that a gateway admits at once in any case. They keep its measurements current.
 const MIN_SIZE: f64 = 4.0;
@@ -84,9 +84,11 @@ pub(super) struct Window {
     peak_size: f64,
     /// The least size since the peak.
     lowest_size: f64,
-    /// The highest offered rate and the highest usual rate since the start.
+    /// The highest offered rate and the highest usual rate since the start, or since the last burst was forgotten.
     max_offered_rate: f64,
     max_usual_rate: f64,
+    /// For how long the load has exceeded 1 at the usual rate since that burst.
+    drain_time: Micros,
     /// The last update with a refusal or a load above 1.
     needed_at: Micros,
     /// The delays of the last updates, oldest first.
@@ -107,6 +109,7 @@ impl Window {
             lowest_size: size,
             max_offered_rate: 0.0,
             max_usual_rate: 0.0,
+            drain_time: 0,
             needed_at: now,
             recent_delays: [0; 3],
             reference: Reference {
@@ -136,6 +139,10 @@ impl Window {
 
     /// Returns the least size. Once a burst has ended, the usual queries are admitted even while its queue drains.
     fn update_min_size(&mut self, feedback: &Feedback) -> f64 {
+        // The burst's queries have expired, so the queue is that of the current rate.
+        if self.drain_time > QUERY_LIFETIME {
+            (self.max_offered_rate, self.max_usual_rate, self.drain_time) = (0.0, 0.0, 0);
+        }
         self.max_offered_rate = self.max_offered_rate.max(feedback.offered_rate);
         self.max_usual_rate = self.max_usual_rate.max(feedback.usual_rate);
         let offered_rate = feedback.offered_rate;
@@ -143,6 +150,7 @@ impl Window {
         let has_burst_ended = BURST_FACTOR * offered_rate < self.max_offered_rate
             || SURGE_FACTOR * (offered_rate + 2.0 * RATE_NOISE) < self.max_offered_rate;
         let is_usual = has_burst_ended && offered_rate < self.max_usual_rate;
+        self.drain_time += UPDATE_INTERVAL * Micros::from(is_usual && feedback.load > 1.0);
         let mut min_rate = self.max_usual_rate * f64::from(is_usual);
         let is_idle = feedback.load < IDLE_LOAD && feedback.core_use == CoreUse::Low;
         // The rest of the queries add little load once most are admitted.
