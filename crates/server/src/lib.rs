@@ -11,6 +11,7 @@ mod driver;
 mod faults;
 mod http_certificate;
 mod huge_pages;
+mod idle_start;
 mod manifest_approval;
 mod manifest_conflicts;
 mod manifest_delta;

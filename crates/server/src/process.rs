@@ -12,6 +12,8 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use crate::scheduling::request_low_latency;
+
 /// Gives a query thread nine times the share of a contended core that other threads get. Half of that
 /// difference still lost queries while other processes started (journal/design/member-restarts.md).
 const QUERY_NICENESS_OFFSET: i32 = -10;
@@ -24,11 +26,11 @@ pub(crate) static INITIAL_NICENESS: LazyLock<i32> =
     LazyLock::new(|| rustix::process::getpriority_process(None).unwrap_or_default());
 
 /// Prepares the process, and builds a runtime of `worker_threads` threads that each wake at most
-/// once per wake interval while busy.
+/// once per wake interval while busy. The calling thread needs [`request_low_latency`] once it has started.
 pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
     LazyLock::force(&INITIAL_NICENESS);
     nilhaven_transport::set_rollback_handler(exit_after_rollback);
-    crate::scheduling::request_low_latency();
+    crate::idle_start::use_idle_cores_during_start();
     crate::huge_pages::request_huge_code_pages();
     nilhaven_http::install_metrics_recorder();
     let mut builder = match worker_threads {
@@ -57,8 +59,14 @@ fn exit_after_rollback(peer: nilhaven_manifest::NodeId) {
 }
 
 /// Lets the calling thread, and those that it starts later, run ahead of the store, publishing and other processes.
-/// Without `CAP_SYS_NICE` or a sufficient `RLIMIT_NICE`, nothing changes.
+/// It can preempt only threads that were started before this call, since later ones inherit its time slice.
 pub(crate) fn request_query_priority() {
+    request_low_latency();
+    request_query_niceness();
+}
+
+/// Gives the calling thread a query thread's share of a core. That needs `CAP_SYS_NICE` or a sufficient `RLIMIT_NICE`.
+pub(crate) fn request_query_niceness() {
     request_niceness(QUERY_NICENESS_OFFSET);
 }
 

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use rustix::process::setpriority_process;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::process::{INITIAL_NICENESS, request_query_priority};
+use crate::process::{INITIAL_NICENESS, request_query_niceness};
 
 const MAX_THREAD_COUNT: usize = 8;
 /// With fewer cores to choose from, a thread waits for a busy one.
@@ -33,7 +33,7 @@ fn create_pool(name: &str, niceness: i32, quota_cores: Option<f64>) -> Runtime {
             );
             // On Linux this applies to the calling thread alone.
             if niceness == 0 {
-                request_query_priority();
+                request_query_niceness();
             } else if let Err(error) = setpriority_process(None, *INITIAL_NICENESS + niceness) {
                 tracing::warn!(%error, "cannot lower the priority of a thread");
             }

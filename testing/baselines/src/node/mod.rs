@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use nilhaven_config::{ManifestDirectory, MemberConfig};
 use nilhaven_http::{ServerOptions, serve_member};
-use nilhaven_server::process::build_runtime;
+use nilhaven_server::process::{build_runtime, request_low_latency};
 use tokio::net::TcpListener;
 
 use self::gateway::Gateway;
@@ -36,6 +36,7 @@ pub fn run_node(config_path: &Path, topology_path: &Path) -> anyhow::Result<()> 
 
     nilhaven_server::set_wake_interval(topology.options.wake_interval_us.into());
     build_runtime(1)?.block_on(async {
+        request_low_latency();
         let grpc_listener = TcpListener::bind(config.store.listen).await?;
         let http_listener = TcpListener::bind(config.http.listen).await?;
         let gateway = Gateway::start(&config, &topology, manifest, &connector);
