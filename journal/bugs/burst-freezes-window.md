@@ -11,3 +11,5 @@
 **Test.** `a_burst_does_not_end_the_limit_on_a_lasting_overload`, which served nothing without the fix.
 
 **Cost.** Such an overload is limited 0.6 s later than one without a burst.
+
+**On real processes,** the tester's script held in two runs, and a third was inconclusive. The gateways refused 50 to 83%, but gave only 270 to 2,100 verdicts/s; the tester's control without a burst gave 1,900 to 2,800. That gap is not explained.

@@ -14,3 +14,5 @@ That alone gave a third of the capacity in the model, because the window saw no 
 **Cost.** An outage that coincides with a rise of the rate can give `overloaded` instead of `quorum_unreachable`, and further refusals for about a second after it.
 
 **What remains.** A rise of under a tenth in 5 s, or a loss of the acceptors' capacity at a constant rate, still starts no window.
+
+**On real processes,** two runs of the tester's script kept 54 and 42% of the best rate, against under 2% before. The rate still collapses for seconds at a time.

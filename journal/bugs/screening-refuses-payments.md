@@ -1,4 +1,4 @@
-# A screening made its member's live queries fail
+# A screening made its member's live queries fail (partly open)
 
 **Found by** the independent tester of overloads, a model.
 
@@ -11,3 +11,6 @@
 **Test.** `background_queries_take_no_room_in_the_window`.
 
 **Cost.** A screening is slower on machines that pause often. That was not measured.
+
+**What stays open.** The tester's script still fails. In one run beside a build, one and three screenings cost 6 and 9% of the live queries, nearly all as timeouts instead of refusals.
+Two further runs were inconclusive, since they lost queries without a screening too. Live and background requests share one queue at the OPRF server; serving live ones first was not tried.
