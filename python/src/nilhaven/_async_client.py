@@ -63,8 +63,8 @@ T = TypeVar("T")
 
 # A running node answers a query within 200 ms; the rest of an attempt is for connecting.
 DEFAULT_QUERY_POLICY = RetryPolicy(timeout_s=1.0, attempt_timeout_s=0.3)
-# Long enough for the member's store to elect a new leader.
-DEFAULT_REPORT_POLICY = RetryPolicy(timeout_s=15.0, attempt_timeout_s=5.0, hedge_delay_s=2.0)
+# Long enough for the member's store to elect a new leader. On slow disks, a write takes up to 12 s.
+DEFAULT_REPORT_POLICY = RetryPolicy(timeout_s=15.0, attempt_timeout_s=12.0, hedge_delay_s=2.0)
 # A node awaits the members' flag details for 8 s, and each attempt spends an inquiry.
 MIN_INQUIRY_TIMEOUT_S = 9.0
 # Any other value could fail the query. The node checks the format.
@@ -260,7 +260,8 @@ class AsyncClient:
         body = {"identifier": encode_identifiers([identifier])[0]}
         request = Request("POST", "/v1/flag-details", decode_flag_details, body)
         attempt_timeout_s = max(self._report_policy.attempt_timeout_s, MIN_INQUIRY_TIMEOUT_S)
-        policy = RetryPolicy(self._report_policy.timeout_s, attempt_timeout_s)
+        hedge_delay_s = max(self._report_policy.hedge_delay_s or 0, MIN_INQUIRY_TIMEOUT_S)
+        policy = RetryPolicy(self._report_policy.timeout_s, attempt_timeout_s, hedge_delay_s)
         return await self._execute(request, policy)
 
     async def open_dispute(

@@ -1,0 +1,61 @@
+"""The default time limits, against slow nodes in virtual time."""
+
+import asyncio
+import json
+from dataclasses import dataclass
+
+import pytest
+from simulation import create_virtual_loop
+
+from nilhaven import AsyncClient, Identifier, ProblemError
+from nilhaven._transport import Response
+
+URLS = [f"https://node{index}.invalid" for index in range(3)]
+
+
+@dataclass
+class SlowTransport:
+    """Gives the n-th request the n-th delay, and later ones the last."""
+
+    delays_s: list[float]
+    status: int
+    document: dict
+
+    async def send_request(self, method, url, path, body, timeout_s, headers):
+        delay_s = self.delays_s.pop(0) if len(self.delays_s) > 1 else self.delays_s[0]
+        await asyncio.sleep(min(delay_s, timeout_s))
+        if delay_s > timeout_s:
+            raise ConnectionError("timeout")
+        return Response(url, self.status, 0, json.dumps(self.document).encode())
+
+    def reset_connections(self, url):
+        pass
+
+    async def close(self):
+        pass
+
+
+def run_call(monkeypatch, transport, call):
+    monkeypatch.setattr("nilhaven._async_client.Transport", lambda *_: transport)
+
+    async def use_client():
+        async with AsyncClient(URLS, "token") as client:
+            return await call(client)
+
+    with asyncio.Runner(loop_factory=lambda: create_virtual_loop(monkeypatch)) as runner:
+        return runner.run(use_client())
+
+
+def test_a_write_is_awaited_as_long_as_a_node_with_a_slow_disk_may_take(monkeypatch):
+    transport = SlowTransport([11.9], 200, {"report_id": "case-1", "outcome": "retracted"})
+    outcome = run_call(monkeypatch, transport, lambda client: client.retract_report("case-1"))
+    assert outcome == "retracted"
+
+
+def test_an_inquiry_at_a_paused_node_leaves_time_for_another_node(monkeypatch):
+    problem = {"type": "urn:nilhaven:problem:details_disabled", "title": "", "detail": ""}
+    problem |= {"status": 403, "code": "details_disabled"}
+    transport = SlowTransport([60, 5], 403, problem)
+    device = Identifier("device", "d-17")
+    with pytest.raises(ProblemError, match="details_disabled"):
+        run_call(monkeypatch, transport, lambda client: client.get_flag_details(device))
