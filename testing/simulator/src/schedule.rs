@@ -1,5 +1,6 @@
 //! One random schedule: faults and queries, then a fault-free phase that must make progress.
 
+mod clock_errors;
 mod markers;
 
 use nilhaven_manifest::{MemberId, NodeId};
@@ -10,6 +11,7 @@ use nilhaven_protocol::timing::QUERY_DEADLINE;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 
+use self::clock_errors::ClockErrors;
 pub use self::markers::run_marker_schedule;
 use crate::cluster::NODES_PER_MEMBER;
 use crate::faults::{Partition, draw_conditions, draw_disk_fault, draw_step, get_step, pick_one};
@@ -22,6 +24,7 @@ use crate::{
 /// third committee may wait for such a round in each of the other two.
 const PROGRESS_TIMEOUT: Micros = 20 * SECOND;
 const DAY_MS: i64 = 86_400_000;
+const MAX_CLIENT_LEAD_MS: i64 = 2000;
 
 #[derive(Clone, Copy)]
 enum Action {
@@ -126,6 +129,7 @@ struct Schedule {
     nodes: Vec<NodeId>,
     requests: Vec<Request>,
     partitions: Vec<Partition>,
+    clock_errors: ClockErrors,
     /// Whether each action is preceded by [`Self::report_invalid_sum`].
     has_audits: bool,
 }
@@ -139,6 +143,7 @@ impl Schedule {
             rng,
             requests: Vec::new(),
             partitions: Vec::new(),
+            clock_errors: ClockErrors::default(),
             has_audits,
         }
     }
@@ -216,7 +221,7 @@ impl Schedule {
         let node = pick_one(&nodes, &mut self.rng);
         match action {
             Action::StartQuery => {
-                let offset_ms = pick_one(&[0, 0, 0, -900, 2000], &mut self.rng);
+                let offset_ms = pick_one(&[0, 0, 0, -900, MAX_CLIENT_LEAD_MS], &mut self.rng);
                 let request = self.create_request(offset_ms);
                 for _ in 0..self.rng.random_range(1..=3) {
                     self.send_request(request);
@@ -280,6 +285,9 @@ impl Schedule {
                     .filter(|&&other| other == node || is_shared)
                 {
                     self.cluster.set_clock_offset(other, offset_ms);
+                    let threshold = self.cluster.fixture.get_threshold();
+                    let unix_ms = self.cluster.get_unix_ms();
+                    (self.clock_errors).observe_offset(other, offset_ms, threshold, unix_ms);
                 }
             }
             Action::SpreadManifest => {
@@ -333,6 +341,7 @@ impl Schedule {
         }
         let fault = draw_disk_fault(self.cluster.tolerates_bad_disk(node), &mut self.rng);
         self.cluster.crash_node(node, fault);
+        self.clock_errors.observe_crash(node);
         if matches!(node, NodeId::Aggregator { .. }) && self.rng.random_bool(0.8) {
             self.cluster.start_node(node);
         }
@@ -480,14 +489,43 @@ impl Schedule {
                     && matches!(answer.outcome, Outcome::Verdict { counts, .. } if counts.live == member_count)
             })
         })?;
-        self.repeat_until("a retry gets no final answer", |schedule| {
-            for Answer { request: answered, outcome, .. } in schedule.run_queries(&unanswered) {
-                if !matches!(outcome, Outcome::Rejected(rejection) if rejection != Rejection::Expired) {
-                    unanswered.retain(|&request| request != answered);
-                }
+        let progress = self.repeat_until("a retry gets no final answer", |schedule| {
+            schedule.retry_requests(&mut unanswered)
+        });
+        if progress.is_err()
+            && let Some(end_ms) = self.find_permitted_refusal_end(&unanswered)
+        {
+            let remaining_ms = end_ms.saturating_sub(self.cluster.get_unix_ms());
+            self.cluster.run_for(remaining_ms * MILLISECOND);
+            if self.retry_requests(&mut unanswered) {
+                return Ok(());
             }
-            unanswered.is_empty()
-        })
+        }
+        progress
+    }
+
+    /// Removes the requests that get a final answer from `unanswered`, and returns whether none remains.
+    fn retry_requests(&mut self, unanswered: &mut Vec<Request>) -> bool {
+        for answer in self.run_queries(unanswered) {
+            if !matches!(answer.outcome, Outcome::Rejected(rejection) if rejection != Rejection::Expired)
+            {
+                unanswered.retain(|&request| request != answer.request);
+            }
+        }
+        unanswered.is_empty()
+    }
+
+    /// Returns the end of the last refusal, if every node that could answer one of `requests` has a permitted one.
+    fn find_permitted_refusal_end(&self, requests: &[Request]) -> Option<u64> {
+        let mut end_ms = 0;
+        for member in requests.iter().map(|request| request.key.member) {
+            for node in self.cluster.list_member_nodes(member) {
+                let refusal = (self.cluster.find_log_refusal(node))
+                    .filter(|&refusal| self.clock_errors.permits_refusal(member, refusal))?;
+                end_ms = end_ms.max(refusal.end_ms);
+            }
+        }
+        Some(end_ms)
     }
 
     fn run_queries(&mut self, requests: &[Request]) -> Vec<Answer> {

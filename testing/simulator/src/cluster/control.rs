@@ -4,6 +4,7 @@ use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::aggregator::Proposer;
 use nilhaven_protocol::decision_store::{DecisionStore as _, Marks};
 use nilhaven_protocol::fence::FenceTag;
+use nilhaven_protocol::member::LogRefusal;
 use nilhaven_protocol::message::{Outbox, Submit};
 use nilhaven_protocol::query::{PerIdentifier, QueryKey};
 use nilhaven_protocol::time::Micros;
@@ -86,6 +87,14 @@ impl Cluster {
             .iter()
             .filter(|(peer, machine)| machine.disk.is_bad && is_peer(**peer));
         other_bad_disks.count() + 1 < self.fixture.get_threshold()
+    }
+
+    /// Returns the refusal of new queries at a running member node, if it has one.
+    pub(crate) fn find_log_refusal(&self, node: NodeId) -> Option<LogRefusal> {
+        match &self.machines[&node].process {
+            Some(Process::Member(process)) => process.driver.node.find_log_refusal(),
+            _ => None,
+        }
     }
 
     /// Confirms the committee's clock at a running member node, as an operator who knows that it is right.

@@ -610,6 +610,36 @@ fn known_issue_a_clean_shutdown_and_reboot_of_every_machine_expires_unused_ids()
     );
 }
 
+/// Returns a node that has crashed at `NOW_S`, and has then read `NOW_S + 1`, a day later during a restart without
+/// markers, and `NOW_S + 4`. Its sibling is absent.
+fn step_clocks_forward_and_back_during_restart() -> Scenario {
+    let mut scenario = Scenario::start();
+    scenario.check = LogCheck::from_record(scenario.check.create_record(scenario.now), 0, 2);
+    scenario.run_clock(NOW_S + 1, 1);
+    scenario.add_restart(2, [Some((1, 10)); 3], true);
+    scenario.start_run(0, 2);
+    scenario.run_clock(NOW_S + DAY_S, 2);
+    scenario.run_clock(NOW_S + 4, 1);
+    scenario
+}
+
+/// Only the second reading is right. The sibling has answered the ID at `NOW_S + 25`, and the disks are from `NOW_S`.
+#[test]
+fn clocks_that_are_behind_twice_reopen_no_id_within_30_s_of_the_last_save() {
+    let scenario = step_clocks_forward_and_back_during_restart();
+    assert_eq!(scenario.find_lookup(NOW_S + 25), Ok(Some(Lookup::AnyValue)));
+    assert_eq!(scenario.find_lookup(NOW_S + 31), Ok(None));
+}
+
+/// The inputs are the same, but only the second reading is wrong.
+#[test]
+#[should_panic(expected = "a new ID is refused")]
+fn known_issue_clocks_that_are_ahead_during_a_restart_refuse_new_ids_after_their_correction() {
+    let mut scenario = step_clocks_forward_and_back_during_restart();
+    scenario.run_clock(NOW_S + 5, 21);
+    assert!(scenario.check_id(NOW_S + 25).is_ok(), "a new ID is refused");
+}
+
 #[test]
 fn node_that_was_cut_off_for_long_suspects_the_ids_of_an_absent_sibling_until_the_restart() {
     let mut scenario = start_connected_sibling();
