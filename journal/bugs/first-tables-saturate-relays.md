@@ -23,5 +23,7 @@ Each member saved 16,000 identifiers in the first 13 s. So this shows the second
 
 **Cost.** The first cover comes later by the look-ahead's catch-up, which took 70 s with 100 million identifiers, and by one more build if changes overflow.
 
-**Tests.** `shards_are_not_built_while_the_store_schedules_the_coming_days`, `store_is_scheduling_until_the_look_ahead_has_passed_the_days_of_a_shard`, and `largest_backlog_doubles_the_traffic_only_until_it_fits`.
-The last replaces the expected failure, with the same limit of 2.1 times the idle traffic. That test passed the budget a first delta that the publisher no longer sends.
+**Tests.** `shards_are_not_built_while_the_store_schedules_the_coming_days`, `store_is_scheduling_until_the_look_ahead_has_passed_the_days_of_a_shard`, `largest_backlog_doubles_the_traffic_only_until_it_fits`,
+and `changes_during_the_first_build_do_not_multiply_the_traffic`. The last makes 50,000 changes through the publisher, and gives 3.2 times the idle traffic without its limit.
+
+**Still open:** [changes during the second build too](second-build-backlog.md).

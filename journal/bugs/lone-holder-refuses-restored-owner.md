@@ -6,7 +6,7 @@
 
 **Cause.** The owner raised its epoch only if two holders refused, or nothing was confirmed, so that a cheating holder cannot keep ending its sessions.
 
-**Fix.** One refusal suffices once in 10 minutes.
+**Fix.** One refusal suffices once in 10 minutes. It also [carries the lost epoch](second-restore-loses-holder.md).
 
 **Cost.** A cheating holder can cause one commit and a new session that often. The shards stay.
 

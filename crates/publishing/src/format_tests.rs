@@ -128,6 +128,7 @@ fn standby_frames_match_the_version_5_fixture() {
     let receipt = Receipt {
         id,
         missing_shards: vec![id],
+        superseding_epoch: Some(2),
     };
     let list = VersionList {
         kind: HolderKind::Table,

@@ -46,19 +46,8 @@ pub(crate) struct Receipt {
     pub id: PayloadId,
     /// The shards that the holder lacks to complete the version.
     pub missing_shards: Vec<PayloadId>,
-}
-
-impl Receipt {
-    /// Says that the holder has versions of a higher session, which would evict version `id`. The
-    /// version lists itself as missing.
-    pub fn create_refusal(id: PayloadId) -> Self {
-        let missing_shards = vec![id];
-        Self { id, missing_shards }
-    }
-
-    pub fn is_refusal(&self) -> bool {
-        self.missing_shards == [self.id]
-    }
+    /// Makes this a refusal: the holder has versions of a higher session, with this epoch, which would evict version `id`.
+    pub superseding_epoch: Option<u64>,
 }
 
 /// An aggregator's reply to an inventory, which it mostly omits if nothing has changed.

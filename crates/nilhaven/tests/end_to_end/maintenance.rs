@@ -46,6 +46,17 @@ fn member_that_stops_right_after_an_import_publishes_a_last_version() {
 }
 
 #[test]
+fn first_covered_verdict_after_a_stop_has_the_last_report() {
+    let cluster = start_cluster();
+    cluster.wait_for_holder_count("m02-0", 5);
+    let report = build_report("case-0", &["mule"]).to_string();
+    cluster.send_until_available("m02-0", "POST", "/v1/reports", &report);
+    cluster.processes.stop_node("m02-0").unwrap();
+    let verdict = cluster.wait_for_responders("m00-0", &["mule"], 5);
+    assert_eq!(verdict["identifiers"][0]["flagged_by"], 1, "{verdict}");
+}
+
+#[test]
 fn coverage_in_the_status_after_an_import_survives_a_crash() {
     let cluster = start_cluster();
     cluster.wait_for_holder_count("m02-0", 5);

@@ -190,7 +190,7 @@ impl Holder {
             let accepts_kind = state.kind == kind || is_assigned_kind || state.held_bytes == 0;
             accepts_kind && state.decline.is_none()
         })?;
-        let mut is_superseded = false;
+        let mut superseding_epoch = None;
         if state.kind != kind || state.replica.find_payload(id).is_none() {
             let is_requested = source == Source::Disk || state.fetcher.is_requested(id);
             let was_verified = source != Source::Relay && is_requested;
@@ -209,7 +209,8 @@ impl Holder {
                     &metadata
             {
                 state.replica.remove_retired();
-                is_superseded = state.replica.has_higher_session(version.stamp.session);
+                let session = state.replica.find_higher_session(version.stamp.session);
+                superseding_epoch = session.map(|session| session.term.epoch);
             }
             if !state.replica.insert_payload(metadata, opened) {
                 return None;
@@ -219,8 +220,12 @@ impl Holder {
             self.enforce_memory_limit(now);
         }
         let state = self.find_accepted(owner)?;
-        if is_superseded {
-            return Some(Receipt::create_refusal(id));
+        if superseding_epoch.is_some() {
+            return Some(Receipt {
+                id,
+                missing_shards: Vec::new(),
+                superseding_epoch,
+            });
         }
         // A version that is older than all held ones has been evicted at once.
         state.replica.find_payload(id)?;
@@ -228,7 +233,11 @@ impl Holder {
             state.send_fetches(owner, context, now);
         }
         let missing_shards = state.replica.list_missing_shards(id).collect();
-        Some(Receipt { id, missing_shards })
+        Some(Receipt {
+            id,
+            missing_shards,
+            superseding_epoch: None,
+        })
     }
 
     /// Stores a payload from the disk, and returns whether it is held.

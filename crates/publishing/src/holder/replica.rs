@@ -181,8 +181,9 @@ impl Replica {
         (own_id.into_iter()).chain(version.into_iter().flat_map(Version::list_shard_ids))
     }
 
-    pub fn has_higher_session(&self, session: Session) -> bool {
-        (self.versions.last_key_value()).is_some_and(|(stamp, _)| stamp.session > session)
+    pub fn find_higher_session(&self, session: Session) -> Option<Session> {
+        let highest = self.versions.last_key_value()?.0.session;
+        (highest > session).then_some(highest)
     }
 
     /// Returns the newest version, complete or not.

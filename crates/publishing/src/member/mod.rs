@@ -4,8 +4,9 @@ mod flag_key_floor;
 mod holding;
 mod persistence;
 mod plan_check;
+mod recent_writes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use nilhaven_crypto::envelope::EncryptionSecretKey;
@@ -36,6 +37,7 @@ use crate::witness::{Witness, WitnessKey};
 use crate::witness_reader::WitnessReader;
 use flag_key_floor::FlagKeyFloor;
 use plan_check::PlanCheck;
+use recent_writes::RecentWrites;
 
 /// What the holder and the publisher share.
 pub(crate) struct Context {
@@ -47,8 +49,8 @@ pub(crate) struct Context {
     pub witness_key: WitnessKey,
     /// Whether this member is known to have signed a minimum. Before its first, there is nothing to withdraw.
     pub has_minimum: bool,
-    /// From when one holder's refusal suffices to raise the store's epoch.
-    pub next_refusal_at: Micros,
+    /// From when each holder's refusal alone suffices to raise the store's epoch.
+    pub next_refusal_times: BTreeMap<MemberId, Micros>,
     pub sizing: Sizing,
     pub rng: StdRng,
     pub relays: Relays,
@@ -97,6 +99,7 @@ pub struct StandbyMember {
     inventories: InventorySender,
     predictions: Predictions,
     plan_check: PlanCheck,
+    recent_writes: RecentWrites,
     flag_key_floor: FlagKeyFloor,
     /// See [`Self::take_holdings_due`].
     are_holdings_due: bool,
@@ -125,7 +128,7 @@ impl StandbyMember {
             secret_key: secret_key.clone(),
             witness_key: WitnessKey::new(&secret_key),
             has_minimum: false,
-            next_refusal_at: 0,
+            next_refusal_times: BTreeMap::new(),
             relay_epochs: RelayEpochs::default(),
             sizing,
             rng: StdRng::from_seed(seed),
@@ -145,6 +148,7 @@ impl StandbyMember {
             inventories: InventorySender::default(),
             predictions: Predictions::default(),
             plan_check: PlanCheck::Pending,
+            recent_writes: RecentWrites::default(),
             are_holdings_due: false,
             has_sibling_payload: false,
             next_inventory_at: 0,
@@ -214,6 +218,7 @@ impl StandbyMember {
             update(publisher, &mut self.context);
             publisher.advance_state(&mut self.context, now);
         }
+        self.advance_recent_writes(now);
     }
 
     /// Returns the number of `peer` if it is a node of this member.
@@ -380,6 +385,7 @@ impl StandbyMember {
     /// Registers a committed write, whose acknowledgement waits for [`Self::get_write_outcome`].
     pub fn handle_write(&mut self, position: LogPosition, is_import: bool, now: Micros) {
         if self.get_write_outcome(position) != Some(false) {
+            self.recent_writes.add_write(position);
             self.update_publisher(now, |publisher, _| {
                 publisher.handle_write(position, is_import, now)
             });
@@ -408,6 +414,7 @@ impl StandbyMember {
 
     /// Publishes a version ahead of schedule, and starts no further withdrawal, before a shutdown.
     pub fn start_flush(&mut self, now: Micros) {
+        self.recent_writes.is_stopping = true;
         (self.context.siblings).send_batches(&mut self.context.outbox, now);
         self.update_publisher(now, |publisher, _| publisher.start_flush(now));
     }
@@ -450,6 +457,7 @@ impl StandbyMember {
             self.publisher.as_ref().map(Publisher::get_next_timeout),
             self.mirror.as_ref().and_then(DiskMirror::get_next_timeout),
             self.plan_check.get_next_timeout(),
+            self.recent_writes.lease_end,
         ];
         (timeouts.into_iter().flatten()).fold(self.next_inventory_at, Ord::min)
     }

@@ -163,6 +163,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "times the idle traffic")]
+    fn known_issue_changes_during_the_second_build_multiply_the_traffic() {
+        let factor = simulate_backlog().into_iter().fold(0.0, f64::max);
+        assert!(
+            factor < 2.1,
+            "the owner sends {factor:.1} times the idle traffic"
+        );
+    }
+
+    #[test]
     fn steady_rate_gives_constant_traffic() {
         for token_count in [65_536, 20_000_000] {
             for rate in [0.1, 0.4, 1.0, 3.0, 10.0, 40.0, 300.0, 1_000.0] {

@@ -41,6 +41,8 @@ const MAX_SENT_VERSIONS: usize = 3;
 const MAX_STALLED_COMMIT_READS: u32 = 60;
 /// The same if no holders are reachable.
 const MAX_ISOLATED_COMMIT_READS: u32 = 5;
+/// The most epochs that one refusal skips. Its holder may cheat, and must not exhaust the 64 bits.
+const MAX_EPOCH_STEP: u64 = 1 << 10;
 
 struct SentVersion {
     id: PayloadId,
@@ -159,15 +161,19 @@ impl Publisher {
         }
     }
 
-    /// A restored store may have lost a term whose versions reached holders, but never a minimum. One
+    /// A restored store may have lost a term whose versions reached holders, but never a minimum. Each
     /// holder's word ends a session that gets versions confirmed only once in [`REFUSAL_INTERVAL`].
-    fn handle_refusal(&mut self, holder: MemberId, context: &mut Context, now: Micros) {
+    fn handle_refusal(&mut self, holder: MemberId, epoch: u64, context: &mut Context, now: Micros) {
         self.refusing_holders.insert(holder);
         let is_stuck =
             self.confirmed_sequence.is_none() && self.next_sequence > MAX_SENT_VERSIONS as u64;
-        if is_stuck || self.refusing_holders.len() > 1 || now >= context.next_refusal_at {
-            context.next_refusal_at = now + REFUSAL_INTERVAL;
-            self.advance_epoch(self.session.term, context);
+        let next_refusal_at = context.next_refusal_times.entry(holder).or_default();
+        let is_accepted = is_stuck || self.refusing_holders.len() > 1 || now >= *next_refusal_at;
+        if is_accepted && !self.is_advancing_epoch {
+            *next_refusal_at = now + REFUSAL_INTERVAL;
+            let mut lost_term = self.session.term;
+            lost_term.epoch = epoch.clamp(lost_term.epoch, lost_term.epoch + MAX_EPOCH_STEP);
+            self.advance_epoch(lost_term, context);
         }
     }
 
@@ -189,8 +195,8 @@ impl Publisher {
         now: Micros,
     ) {
         let version = (self.sent_versions.iter_mut()).find(|version| version.id == receipt.id);
-        if version.is_some() && receipt.is_refusal() {
-            return self.handle_refusal(holder, context, now);
+        if let Some(epoch) = receipt.superseding_epoch.filter(|_| version.is_some()) {
+            return self.handle_refusal(holder, epoch, context, now);
         }
         let delivery = version.map(|version| &mut version.delivery);
         if let Some(delivery) = delivery.or_else(|| self.shards.find_delivery(receipt.id)) {

@@ -2,7 +2,7 @@
 
 use nilhaven_manifest::NodeId;
 use nilhaven_publishing::timing::{MILLISECOND, SECOND};
-use nilhaven_publishing::{HolderCounts, StoreRequest, Uncovered};
+use nilhaven_publishing::{HolderCounts, Sizing, StoreRequest, Uncovered};
 use nilhaven_standby::HolderKind;
 
 use crate::cluster::*;
@@ -161,4 +161,55 @@ fn shards_are_not_built_while_the_store_schedules_the_coming_days() {
     assert!(cluster.is_acknowledged());
     cluster.store.is_scheduling = false;
     cluster.run_until(3 * SECOND, Cluster::is_covered);
+}
+
+/// Changes 50,000 levels during each of `build_count` builds of all shards. Returns the owner's traffic
+/// in the next 20 s, shards included, in multiples of its idle traffic.
+fn measure_backlog_traffic(build_count: u8) -> f64 {
+    // The delta of an owner of 50 million tokens, with a single small shard.
+    let sizing = Sizing {
+        min_delta_capacity: 16_384,
+        ..Sizing::default()
+    };
+    let mut cluster = Cluster::start_with_sizing(8, sizing);
+    let measure_upload = |cluster: &mut Cluster| {
+        cluster.link_bytes.clear();
+        cluster.run_for(20 * SECOND);
+        let links = cluster.link_bytes.iter();
+        let uploads = links.filter(|((sender, _), _)| *sender == list_nodes(OWNER)[0]);
+        uploads.map(|(_, byte_count)| byte_count).sum::<usize>() as f64
+    };
+    let idle_bytes = measure_upload(&mut cluster);
+    let term = cluster.store.get_term();
+    (cluster.store).handle_request(StoreRequest::ClearLabels, term);
+    for level in 1..=build_count {
+        cluster.shard_build_count = 0;
+        cluster.run_until(3 * SECOND, |cluster| cluster.shard_build_count > 0);
+        for index in 0..50_000 {
+            (cluster.store).set_level(create_token(index).to_hash(), level);
+        }
+    }
+    let backlog_bytes = measure_upload(&mut cluster);
+    assert!(cluster.is_covered());
+    backlog_bytes / idle_bytes
+}
+
+/// With 2 billion identifiers, four times the idle traffic has filled the relays' default bandwidth.
+#[test]
+fn changes_during_the_first_build_do_not_multiply_the_traffic() {
+    let factor = measure_backlog_traffic(1);
+    assert!(
+        factor < 2.1,
+        "the owner sends {factor:.1} times the idle traffic"
+    );
+}
+
+#[test]
+#[should_panic(expected = "times the idle traffic")]
+fn known_issue_changes_during_two_consecutive_builds_multiply_the_traffic() {
+    let factor = measure_backlog_traffic(2);
+    assert!(
+        factor < 2.1,
+        "the owner sends {factor:.1} times the idle traffic"
+    );
 }

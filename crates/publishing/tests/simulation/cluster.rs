@@ -38,6 +38,11 @@ pub const SIZING: Sizing = Sizing {
     rotation_period: 20 * SECOND,
 };
 
+pub fn create_token(token_index: u32) -> Token {
+    let hash = blake3::hash(&token_index.to_be_bytes());
+    Token(std::array::from_fn(|index| hash.as_bytes()[index]))
+}
+
 pub fn get_relay(aggregator: u8) -> NodeId {
     NodeId::Aggregator {
         aggregator,
@@ -183,6 +188,7 @@ pub struct Cluster {
     /// Part of the next manifest. A node that starts has a certificate of the last one.
     pub owner_cas: CaNumbers,
     authenticators: BTreeMap<NodeId, Arc<CaAuthenticator>>,
+    sizing: Sizing,
     topology: Arc<Topology>,
     processes: BTreeMap<NodeId, Process>,
     /// What the leader of each past term still reads.
@@ -198,10 +204,15 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all nodes, and runs until the owner is covered.
     pub fn start(seed: u64) -> Self {
+        Self::start_with_sizing(seed, SIZING)
+    }
+
+    pub fn start_with_sizing(seed: u64, sizing: Sizing) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let consortium = generate_consortium(MEMBER_COUNT, RELAY_COUNT, 2, 4, &mut rng);
         let mut cluster = Self {
             now: 0,
+            sizing,
             rng,
             topology: Arc::new(Topology::new(&consortium.manifest)),
             consortium,
@@ -312,7 +323,7 @@ impl Cluster {
                 let keys = &self.consortium.member_keys[usize::from(member.0)];
                 let key = keys.encryption.clone();
                 let mut state =
-                    StandbyMember::new(member, key, authenticator, topology, SIZING, seed);
+                    StandbyMember::new(member, key, authenticator, topology, self.sizing, seed);
                 state.start_loading();
                 let disk = self.holder_disks.entry(node).or_default().clone();
                 for (count, file) in (0..).zip(disk.files.into_iter().map(Some).chain([None])) {
@@ -394,8 +405,7 @@ impl Cluster {
 
     /// Commits `level` for token number `token_index`.
     pub fn write_level(&mut self, token_index: u32, level: u8, is_import: bool) {
-        let hash = blake3::hash(&token_index.to_be_bytes());
-        let token = Token(std::array::from_fn(|index| hash.as_bytes()[index]));
+        let token = create_token(token_index);
         let position = self.store.set_level(token.to_hash(), level);
         self.writes.push(Write {
             token,
@@ -488,6 +498,16 @@ impl Cluster {
         let cover = cover.filter(|cover| self.now < cover.valid_until);
         let bitmaps = cover.iter().flat_map(|cover| &cover.holder_nodes);
         Some(bitmaps.map(|(_, bitmap)| bitmap.count_ones()).sum())
+    }
+
+    /// Returns the level of token number `token_index` in each valid plan.
+    pub fn list_covered_levels(&self, token_index: u32) -> Vec<Option<u8>> {
+        let covers = self.processes.values().filter_map(|process| match process {
+            Process::Aggregator(_, plan) => plan.find_cover(OWNER, self.now),
+            Process::Member(..) => None,
+        });
+        let levels = covers.map(|cover| self.decode_version(cover.version_id));
+        (levels.map(|levels| levels?[&create_token(token_index)])).collect()
     }
 
     /// Returns whether every running aggregator has a valid version of the owner.

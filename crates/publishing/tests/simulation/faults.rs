@@ -1,8 +1,8 @@
 //! Scripted failures. The cluster itself checks that no plan has a stale version.
 
 use nilhaven_manifest::NodeId;
-use nilhaven_publishing::Uncovered;
 use nilhaven_publishing::timing::{MILLISECOND, MINIMUM_LEASE, SECOND};
+use nilhaven_publishing::{LeaderTerm, StoreRequest, Uncovered};
 use nilhaven_standby::HolderKind;
 
 use crate::cluster::*;
@@ -305,4 +305,33 @@ fn restored_owner_regains_the_only_holder_that_has_versions_of_a_lost_term() {
     cluster.elect_leader(0);
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(16));
+}
+
+#[test]
+fn restored_owner_regains_holders_that_have_versions_of_lost_epochs() {
+    for holder_order in [&[0][..], &[0, 1], &[1, 0]] {
+        let mut cluster = Cluster::start(12);
+        let (store, disks) = (cluster.store.clone(), cluster.disks.clone());
+        let mut holder_disks = cluster.holder_disks.clone();
+        let key_nodes = cluster.list_holder_nodes(HolderKind::Key);
+        let key_holders = Vec::from_iter(key_nodes.chunks(NODE_COUNT.into()));
+        for &holder_index in holder_order {
+            let term = cluster.store.get_term();
+            let epoch = term.epoch + 3;
+            let request = StoreRequest::AdvanceEpoch(LeaderTerm { epoch, ..term });
+            cluster.store.handle_request(request, term);
+            cluster.elect_leader(0);
+            cluster.run_for(7 * SECOND);
+            for node in key_holders[holder_index] {
+                holder_disks.insert(*node, cluster.holder_disks[node].clone());
+            }
+        }
+        cluster.kill_nodes(&list_all_nodes());
+        (cluster.store, cluster.disks, cluster.holder_disks) = (store, disks, holder_disks);
+        cluster.restart_from_disks(&list_all_nodes());
+        cluster.elect_leader(0);
+        cluster.run_for(15 * SECOND);
+        let node_count = cluster.count_planned_nodes(get_relay(0));
+        assert_eq!(node_count, Some(16), "{holder_order:?}");
+    }
 }

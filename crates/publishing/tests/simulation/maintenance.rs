@@ -273,3 +273,38 @@ fn known_issue_change_of_more_levels_than_a_delta_holds_withdraws_the_cover() {
         "an unstaged import has ended the cover"
     );
 }
+
+fn can_leader_drain(cluster: &Cluster) -> bool {
+    cluster.get_member(list_nodes(OWNER)[0]).can_drain()
+}
+
+#[test]
+fn every_plan_has_the_last_write_when_its_owner_stops_answering() {
+    for seed in 0..16 {
+        let mut cluster = Cluster::start(seed);
+        cluster.run_for(seed * 60 * MILLISECOND);
+        cluster.write_level(0, 4, false);
+        // With an odd seed, the flush releases the write.
+        if seed % 2 == 0 {
+            cluster.run_until(2 * SECOND, Cluster::is_acknowledged);
+        }
+        cluster.start_flush();
+        cluster.run_until(MINIMUM_LEASE + SECOND, can_leader_drain);
+        assert!(cluster.is_acknowledged());
+        let expected_levels = vec![Some(4); list_aggregators().len()];
+        assert_eq!(cluster.list_covered_levels(0), expected_levels, "{seed}");
+    }
+}
+
+#[test]
+fn only_writes_shortly_before_a_shutdown_delay_it() {
+    let mut cluster = Cluster::start(0);
+    cluster.write_level(0, 4, false);
+    cluster.run_until(2 * SECOND, Cluster::is_acknowledged);
+    cluster.run_for(MINIMUM_LEASE);
+    cluster.start_flush();
+    assert!(can_leader_drain(&cluster));
+    cluster.write_level(1, 4, false);
+    cluster.run_until(2 * SECOND, Cluster::is_acknowledged);
+    assert!(can_leader_drain(&cluster));
+}

@@ -75,8 +75,12 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         reloader.start(&server);
         tracing::info!(node = %config.node_id(), "member node started");
         shutdown.await;
+        let drain_queries = async {
+            node.standby.wait_for_covered_writes().await;
+            node.drain().await;
+        };
         let drain = async {
-            tokio::join!(node.drain(), server.shutdown());
+            tokio::join!(drain_queries, server.shutdown());
             node.save_final_verdict_counts().await;
         };
         node.standby.flush_during(drain).await;

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use nilhaven_config::{MemberConfig, TlsIdentity};
 use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::{MemberId, NodeId};
-use nilhaven_publishing::timing::STATUS_TIMEOUT;
+use nilhaven_publishing::timing::{MINIMUM_LEASE, STATUS_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use nilhaven_publishing::{LogPosition, Sizing, StandbyMember, Uncovered, Witness};
 use nilhaven_standby::Holdings;
 use nilhaven_store::Store;
@@ -25,6 +25,8 @@ use crate::manifest_approval::PublishingManifest;
 
 /// The longest that a withdrawn member's shutdown waits for a version. Docker kills after 10 s.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(8);
+/// The longest that a shutdown answers queries because of recent writes. It exceeds their release and lease.
+const DRAIN_DELAY_TIMEOUT: Duration = Duration::from_micros(WITHDRAWAL_TIMEOUT + MINIMUM_LEASE);
 
 enum Command {
     /// Replies whether the write may be acknowledged, as soon as that is known.
@@ -35,6 +37,8 @@ enum Command {
     },
     ReadWitness(oneshot::Sender<Witness>),
     Flush(oneshot::Sender<()>),
+    /// Replies once [`StandbyMember::can_drain`] is true.
+    AwaitCoveredWrites(oneshot::Sender<()>),
 }
 
 /// The handle of a member node's standby thread.
@@ -129,6 +133,7 @@ impl MemberStandby {
                     waiting_writes: Vec::new(),
                     waiting_witness_reads: Vec::new(),
                     waiting_flush: None,
+                    waiting_drain: None,
                     holdings: holdings_sender,
                     coverage: coverage_sender,
                 };
@@ -165,6 +170,13 @@ impl MemberStandby {
         self.coverage.borrow().has_relay_majority
     }
 
+    /// Waits until no coordinator can cover this member with a version that lacks a write from before the shutdown.
+    pub async fn wait_for_covered_writes(&self) {
+        let (reply, completion) = oneshot::channel();
+        let _ = self.commands.send(Command::AwaitCoveredWrites(reply));
+        let _ = tokio::time::timeout(DRAIN_DELAY_TIMEOUT, completion).await;
+    }
+
     /// Runs `drain`, which ends this node's writes. If the node leads its store, it publishes a
     /// version meanwhile, which releases the waiting writes, and a last one if it is still withdrawn.
     pub async fn flush_during(&self, drain: impl Future) {
@@ -192,6 +204,7 @@ struct Driver {
     waiting_writes: Vec<(LogPosition, oneshot::Sender<bool>)>,
     waiting_witness_reads: Vec<oneshot::Sender<Witness>>,
     waiting_flush: Option<oneshot::Sender<()>>,
+    waiting_drain: Option<oneshot::Sender<()>>,
     holdings: watch::Sender<Holdings>,
     coverage: watch::Sender<MemberState>,
 }
@@ -279,6 +292,7 @@ impl Driver {
                 self.state.start_flush(read_monotonic());
                 self.waiting_flush = Some(reply);
             }
+            Command::AwaitCoveredWrites(reply) => self.waiting_drain = Some(reply),
         }
     }
 
@@ -332,6 +346,9 @@ impl Driver {
             }
         }
         if let Some(reply) = self.waiting_flush.take_if(|_| state.is_flushed(now)) {
+            let _ = reply.send(());
+        }
+        if let Some(reply) = self.waiting_drain.take_if(|_| state.can_drain()) {
             let _ = reply.send(());
         }
         let coverage = state.get_coverage(now);
