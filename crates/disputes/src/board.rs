@@ -14,6 +14,9 @@ use crate::{Cursor, MAX_LIST_LENGTH, Notice, NoticeId, Offer, OfferResult, Reply
 /// slots of those that cannot finish.
 const CLEANUP_INTERVAL_MS: u64 = 600_000;
 const MAX_COLLECTIONS_PER_MEMBER: usize = 1024;
+/// A disputer stops asking once it has the count. If it asks for a share more often than this, the relays
+/// may hold different votes of a member that has lost its ballot, so the collection starts over.
+const MAX_SHARE_REPLIES: u8 = 15;
 /// Held notices are released once no other has arrived for this long. Disputers offer theirs every second.
 const HOLD_IDLE_MS: u64 = 3_000;
 const MAX_HOLD_MS: u64 = 60_000;
@@ -24,6 +27,13 @@ struct HeldNotices {
     notices: BTreeMap<NoticeId, Notice>,
     first_arrival_ms: i64,
     last_arrival_ms: i64,
+}
+
+/// The votes on one notice.
+struct Collection {
+    /// Every member of the notice's version has a key.
+    votes: BTreeMap<MemberId, Option<Vote>>,
+    share_reply_count: u8,
 }
 
 /// The manifest versions of a relay.
@@ -53,8 +63,8 @@ pub struct Board {
     next_sequence: u64,
     /// The number of notices of each disputer and UTC day, and their latest expiry time.
     daily_counts: HashMap<(MemberId, u32), (u32, i64)>,
-    /// The votes on each notice whose count is asked for. Every member of the notice's version has a key.
-    collections: BTreeMap<NoticeId, BTreeMap<MemberId, Option<Vote>>>,
+    /// The votes on each notice whose count is asked for.
+    collections: BTreeMap<NoticeId, Collection>,
     collection_counts: HashMap<MemberId, usize>,
     cleaned_at_ms: i64,
     inquiries: InquiryBoard,
@@ -92,8 +102,9 @@ impl Board {
         self.started_at_s.get_or_insert(unix_ms / 1000);
         self.release_held_notices(unix_ms);
         for (id, vote) in request.votes.iter().take(MAX_LIST_LENGTH) {
-            let votes = self.collections.get_mut(id);
-            if let Some(slot) = votes.and_then(|votes| votes.get_mut(&sender)) {
+            let collection = self.collections.get_mut(id);
+            if let Some(slot) = collection.and_then(|collection| collection.votes.get_mut(&sender))
+            {
                 slot.get_or_insert(*vote);
             }
         }
@@ -187,19 +198,35 @@ impl Board {
         (manifest, secrets): (&Manifest, &AggregatorSecrets),
     ) -> OfferResult {
         let id = notice.compute_id();
-        let Some(votes) = self.collections.get(&id) else {
+        let Some(Collection {
+            votes,
+            share_reply_count,
+        }) = self.collections.get_mut(&id)
+        else {
             let count = self.collection_counts.entry(disputer).or_default();
             // A replacement of an aggregator lacks the seeds of earlier versions.
             if *count < MAX_COLLECTIONS_PER_MEMBER && !secrets.seeds.is_empty() {
                 *count += 1;
                 let slots = manifest.list_counted_ids().map(|member| (member, None));
-                self.collections.insert(id, slots.collect());
+                self.collections.insert(
+                    id,
+                    Collection {
+                        votes: slots.collect(),
+                        share_reply_count: 0,
+                    },
+                );
             }
             return OfferResult::Listed;
         };
         if votes.values().any(Option::is_none) {
             return OfferResult::Listed;
         }
+        if *share_reply_count == MAX_SHARE_REPLIES {
+            votes.values_mut().for_each(|vote| *vote = None);
+            *share_reply_count = 0;
+            return OfferResult::Listed;
+        }
+        *share_reply_count += 1;
         let votes = votes
             .values()
             .flatten()
@@ -227,7 +254,7 @@ impl Board {
     /// The list starts at a position that `seed` selects, so that no count is always cut off.
     fn list_missing_votes(&self, member: MemberId, seed: u64) -> Vec<NoticeId> {
         let mut ids: Vec<_> = (self.collections.iter())
-            .filter_map(|(id, votes)| votes.get(&member)?.is_none().then_some(*id))
+            .filter_map(|(id, collection)| collection.votes.get(&member)?.is_none().then_some(*id))
             .collect();
         if ids.len() > MAX_LIST_LENGTH {
             let start = seed as usize % ids.len();

@@ -169,6 +169,41 @@ fn count_starts_over_with_the_same_shares_after_a_restart_or_a_cleanup() {
 }
 
 #[test]
+fn count_opens_within_20_offers_when_relays_hold_different_votes_of_a_member() {
+    let mut fixture = Fixture::new();
+    let offer = fixture.create_offer(NOW_S, 60);
+    let id = offer.notice.compute_id();
+    // Member 0 has lost its ballot twice, and two of the five relays are down.
+    for (relay, nonce_byte) in [(0, 100), (1, 101)] {
+        let ballot = Ballot {
+            is_flagged: false,
+            is_reviewed: false,
+            nonce: Nonce([nonce_byte; 8]),
+        };
+        let vote = ballot.mask(&offer.notice, &fixture.consortium.member_secrets[0]);
+        fixture.send_offer(relay, DISPUTER, offer);
+        fixture.send_vote(relay, 0, id, vote.unwrap());
+    }
+    let run_round = |_| {
+        let mut shares = Vec::new();
+        for relay in 0..3 {
+            if let OfferResult::Counted(share) = fixture.send_offer(relay, DISPUTER, offer) {
+                shares.push((relay as u8, share));
+            }
+            for member in 0..MEMBER_COUNT {
+                let reply = fixture.poll_relay(relay, member, Cursor::default());
+                if reply.missing_votes.contains(&id) {
+                    let vote = fixture.create_vote(member, &offer.notice);
+                    fixture.send_vote(relay, member, id, vote);
+                }
+            }
+        }
+        fixture.open_count(offer, &shares)
+    };
+    assert_eq!((0..20).find_map(run_round), Some(EXPECTED_COUNT));
+}
+
+#[test]
 fn poll_returns_each_notice_once_and_again_after_a_restart() {
     let mut fixture = Fixture::new();
     // The relay has run since before these disputes.
