@@ -57,17 +57,28 @@ fn decrypt_values(database_path: &Path, keys: &StorageKeys) -> Vec<Vec<u8>> {
     values
 }
 
-pub fn find_card_traces<const COUNT: usize>(
-    node: &NodeInfo,
-    cards: [&str; COUNT],
-) -> [Traces; COUNT] {
-    let keys = read_storage_keys(
+fn read_node_keys(node: &NodeInfo) -> StorageKeys {
+    read_storage_keys(
         &node
             .config
             .with_file_name("keys")
             .join(FINGERPRINT_KEY_FILE),
     )
-    .unwrap();
+    .unwrap()
+}
+
+/// Returns the plaintext of every live row in the databases of a member node.
+pub fn decrypt_databases(node: &NodeInfo) -> Vec<Vec<u8>> {
+    let (keys, paths) = (read_node_keys(node), list_files(&node.data_dir));
+    let databases = paths.iter().filter(|path| path.ends_with("KEY-ID"));
+    Vec::from_iter(databases.flat_map(|path| decrypt_values(path.parent().unwrap(), &keys)))
+}
+
+pub fn find_card_traces<const COUNT: usize>(
+    node: &NodeInfo,
+    cards: [&str; COUNT],
+) -> [Traces; COUNT] {
+    let keys = read_node_keys(node);
     let paths = list_files(&node.data_dir);
     let files = Vec::from_iter(
         paths
@@ -75,9 +86,7 @@ pub fn find_card_traces<const COUNT: usize>(
             .chain([&node.log])
             .map(|path| fs::read(path).unwrap()),
     );
-    let databases = paths.iter().filter(|path| path.ends_with("KEY-ID"));
-    let values =
-        Vec::from_iter(databases.flat_map(|path| decrypt_values(path.parent().unwrap(), &keys)));
+    let values = decrypt_databases(node);
     let contains = |contents: &[Vec<u8>], pattern: &[u8]| {
         contents
             .iter()

@@ -20,7 +20,8 @@ use nilhaven_crypto::{Label, Token};
 use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
 use nilhaven_manifest::{Holders, MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::message::{
-    AggregatorMessage, Batch, BatchReply, MaskedValues, MemberMessage, Message, WIRE_PROTOCOL,
+    AggregatorMessage, Batch, BatchReply, MaskedValues, MemberMessage, Message, SiblingMessage,
+    WIRE_PROTOCOL,
 };
 use nilhaven_protocol::query::{QueryId, QueryKey};
 use nilhaven_protocol::tally::{Tally, encode_level};
@@ -29,6 +30,7 @@ use nilhaven_transport::capture::{CapturedFrame, Direction, read_capture};
 use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256, Sha512};
 
+use crate::disk_scan::decrypt_databases;
 use crate::harness::{
     TestCluster, VISIBILITY_DELAY, build_query, build_report, list_files, wait_until,
 };
@@ -77,21 +79,32 @@ fn read_frames(node: &NodeInfo) -> Vec<CapturedFrame> {
     read_capture(node.capture_file.as_ref().unwrap()).unwrap()
 }
 
+/// Returns the messages of the query protocol in a frame that `node` has captured.
+fn decode_messages(node: &NodeInfo, frame: &CapturedFrame) -> Vec<Message> {
+    if frame.protocol != WIRE_PROTOCOL {
+        return Vec::new();
+    }
+    let (sender, receiver) = match frame.direction {
+        Direction::Sent => (node.node_id, frame.peer),
+        Direction::Received => (frame.peer, node.node_id),
+    };
+    Vec::from_iter(Message::decode_frame(sender, receiver, &frame.payload).map(Result::unwrap))
+}
+
 /// Returns the peer and the content of each message of the query protocol.
 fn read_messages(node: &NodeInfo) -> Vec<(NodeId, Message)> {
     let decode_frame = |frame: CapturedFrame| {
-        let (sender, receiver) = match frame.direction {
-            Direction::Sent => (node.node_id, frame.peer),
-            Direction::Received => (frame.peer, node.node_id),
-        };
-        let messages = Message::decode_frame(sender, receiver, &frame.payload);
-        Vec::from_iter(messages.map(|message| (frame.peer, message.unwrap())))
+        (decode_messages(node, &frame).into_iter()).map(move |message| (frame.peer, message))
     };
-    let frames = read_frames(node).into_iter();
-    frames
-        .filter(|frame| frame.protocol == WIRE_PROTOCOL)
+    read_frames(node)
+        .into_iter()
         .flat_map(decode_frame)
         .collect()
+}
+
+/// Decoding accepts such a message only between two nodes of one member.
+fn is_forwarded_query(message: &Message) -> bool {
+    matches!(message, Message::Sibling(SiblingMessage::Query(..)))
 }
 
 fn compute_token(cluster: &TestCluster, identifier: &NormalizedIdentifier) -> Token {
@@ -222,6 +235,20 @@ fn planted_identifiers_their_hashes_and_tokens_stay_in_their_organization() {
             is_expected.then_some(()).ok_or(body)
         });
     }
+    // Any node may forward a query to a sibling. Both members do so here, so that the findings do not depend on timing.
+    for (name, planted) in [("m02-1", &reported), ("m00-1", &queried)] {
+        wait_until("a forwarded query", || {
+            cluster.query_once(name, &json!({"identifiers": planted.request}));
+            let messages = read_messages(cluster.file.find_node(name).unwrap());
+            let is_planted =
+                |message: &Message| planted.plaintexts_and_hashes.is_match(&message.encode());
+            (messages
+                .iter()
+                .any(|(_, message)| is_forwarded_query(message) && is_planted(message)))
+            .then_some(())
+            .ok_or(name)
+        });
+    }
 
     // Each finding is (organization, source, whose identifiers, what was found).
     let mut findings = BTreeSet::new();
@@ -266,23 +293,42 @@ fn planted_identifiers_their_hashes_and_tokens_stay_in_their_organization() {
         }
         let (frames, files) = (read_frames(node), list_files(&node.data_dir));
         assert!(!frames.is_empty() && !files.is_empty(), "{}", node.name);
-        frames
-            .iter()
-            .for_each(|frame| search(node, "frames", &frame.payload));
+        for frame in &frames {
+            let messages = decode_messages(node, frame);
+            if !messages.iter().any(is_forwarded_query) {
+                search(node, "frames", &frame.payload);
+                continue;
+            }
+            for message in messages {
+                let source = if is_forwarded_query(&message) {
+                    "forwarded queries"
+                } else {
+                    "frames"
+                };
+                search(node, source, &message.encode());
+            }
+        }
         files
             .iter()
             .for_each(|path| search(node, "disk", &std::fs::read(path).unwrap()));
         search(node, "log", &std::fs::read(&node.log).unwrap());
+        if matches!(node.node_id, NodeId::Member { .. }) {
+            (decrypt_databases(node).iter())
+                .for_each(|value| search(node, "decrypted rows", value));
+        }
     }
 
     // The positive control: the same search finds the report within its own member.
     // Its disk has no plaintext identifier, and has the token only once the index is flushed.
     findings.remove(&("m02".to_owned(), "disk", "m02", "token"));
-    let sources = ["/v1/reports", "frames"].into_iter();
+    let sources = ["/v1/reports", "frames", "decrypted rows"].into_iter();
+    let forwarded =
+        ["m00", "m02"].map(|member| (member.to_owned(), "forwarded queries", member, "identifier"));
     let expected: BTreeSet<_> = sources
         .flat_map(|source| {
             ["identifier", "token"].map(|kind| ("m02".to_owned(), source, "m02", kind))
         })
+        .chain(forwarded)
         .collect();
     assert_eq!(findings, expected);
 }
