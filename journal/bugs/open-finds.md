@@ -16,6 +16,5 @@ The [known issues](../../docs/known-issues.md) list the reproduced bugs. Indepen
 | scoring | A node that restarts during a restore's sweep may refuse its service's reads. | read; one try passed |
 | upgrade | `has_budget_quorum` counts an aggregator that is down as having budget, which could hide a stalled scan. A restart within a page spends that page's budget again. | read |
 | upgrade | At `import_per_s` 20, a scan retried without a pause: about 57,000 refused elements for 500 reports. | seen once |
-| command line | `device:device:d-1` and `"device: email=X"` each pass as one device. | seen once |
 | tokens | A superseded node still serves `GET /v1/tokens`, perhaps with an old list. | seen once |
 | standby | A ready member withdrew its cover for 3.7 s, 15 s after a run's last fault. The cause was not traced. | seen once |

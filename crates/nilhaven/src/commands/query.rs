@@ -55,16 +55,18 @@ pub fn parse_identifiers(
     Ok(identifiers)
 }
 
-/// Whether `text` has a second `TYPE:VALUE` after a list delimiter. Both must have the same separator,
-/// `:` or `=`, so that `device:os=ios;ip=a` is one device.
+/// Whether `text` has a second `TYPE:VALUE` after a list delimiter, or repeats its type. Both must have the
+/// same separator, `:` or `=`, so that `device:os=ios;ip=a` is one device.
 fn is_identifier_list(text: &str) -> bool {
     let Some((index, separator)) = text.match_indices([':', '=']).next() else {
         return false;
     };
     let is_delimiter = |character: char| character.is_whitespace() || ",;|".contains(character);
-    (text[index + 1..].split(is_delimiter).skip(1))
-        .filter_map(|entry| entry.trim_start_matches(['"', '\'']).split_once(separator))
-        .any(|(name, _)| name.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
+    let (prefix, value) = text.split_at(index + 1);
+    value.starts_with(prefix)
+        || (value.split(is_delimiter).skip(1))
+            .filter_map(|entry| entry.trim_start_matches(['"', '\'']).split_once(separator))
+            .any(|(name, _)| name.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
 }
 
 pub fn parse_identifier(text: &str) -> anyhow::Result<Identifier> {

@@ -217,6 +217,7 @@ fn a_device_argument_that_contains_another_identifier_is_rejected() {
         for argument in [
             "device:d-1,email:payee@example.com",
             "device:d-1;Device:payee-2",
+            "device:device:d-1",
             "device=d-1|email=payee@example.com",
         ] {
             let cause = "identifier 1: the value contains another identifier";
@@ -233,6 +234,7 @@ fn ids_and_devices_that_resemble_identifier_arguments_stay_usable() {
         ("--id=", "email:payee@example.com", "device=d-1,ip:d-2"),
         ("--id ", "card:2291", "device:os=ios;ip=d-3"),
         ("--id ", "case:2291", "device:urn:device:d-4"),
+        ("--id ", "case:2292", "device=device:d-5"),
     ] {
         cli.run_for_text(&format!(
             "report --category other {option}{report_id} {device}"
