@@ -92,6 +92,7 @@ fn main() -> anyhow::Result<()> {
         reference_unix_day: 20_000,
         key_holders: Vec::new(),
         has_fresh_lane: false,
+        imported_reports: Vec::new(),
     };
     let query_ids = QueryIds {
         start_unix_ms: 20_000 * 86_400_000,

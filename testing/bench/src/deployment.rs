@@ -100,6 +100,7 @@ impl Rules {
                 .map(|holders| holders.key.iter().map(|&index| index as u16).collect())
                 .collect(),
             has_fresh_lane: false,
+            imported_reports: Vec::new(),
         }
     }
 }

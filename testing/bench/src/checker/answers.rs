@@ -1,11 +1,12 @@
 //! Checks the responses to one query.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use nilhaven_api::{Cover, Verdict};
 
 use super::cohorts::{Cohorts, CountedSet};
-use super::levels::{LevelModel, LevelRange, is_sum_possible};
+use super::levels::{LevelModel, is_sum_possible};
 use super::registers::Registers;
 use super::{Findings, Rules, ViolationKind};
 use crate::record::{
@@ -220,36 +221,29 @@ impl AnswerChecker<'_> {
         fresh_lane: &[u16],
         window: Interval,
     ) -> Result<(), Mismatch> {
-        let (kind, ranges): (_, Vec<(u16, LevelRange)>) = match key.get_namespace() {
-            Namespace::Population => (ViolationKind::WrongVerdict, Vec::new()),
+        let (kind, bounds) = match key.get_namespace() {
+            Namespace::Population => (ViolationKind::WrongVerdict, BTreeMap::new()),
             Namespace::History => {
-                let mut holdings = Vec::new();
-                self.traffic
-                    .history
-                    .list_holdings(key.get_index(), &mut holdings);
-                let levels = holdings
-                    .into_iter()
-                    .filter(|holding| set.contains(holding.member))
-                    .filter_map(|holding| {
-                        let range = (self.levels).score_holding(
-                            &self.traffic.history,
-                            key.get_index(),
-                            holding,
-                            window,
-                        )?;
-                        Some((holding.member, range))
-                    });
-                (ViolationKind::WrongVerdict, levels.collect())
+                let (history, mut holdings) = (&self.traffic.history, Vec::new());
+                history.list_holdings(key.get_index(), &mut holdings);
+                let bounds = holdings.into_iter().filter_map(|holding| {
+                    let bounds =
+                        (self.levels).bound_holding(history, key.get_index(), holding, window)?;
+                    Some((holding.member, bounds))
+                });
+                (ViolationKind::WrongVerdict, bounds.collect())
             }
             Namespace::Reported | Namespace::Hot => {
-                let mut ranges: Vec<_> = self.levels.score_reports(key, window).collect();
-                ranges.retain_mut(|(member, range)| {
-                    range.is_optional |= !set.contains(*member);
-                    set.contains(*member) || fresh_lane.contains(member)
-                });
-                (ViolationKind::ReportMiscounted, ranges)
+                let bounds = self.levels.bound_reports(key, window);
+                (ViolationKind::ReportMiscounted, bounds.collect())
             }
         };
+        let is_new = kind == ViolationKind::ReportMiscounted;
+        let mut ranges = self.levels.score_identifier(key, bounds);
+        ranges.retain_mut(|(member, range)| {
+            range.is_optional |= !set.contains(*member);
+            set.contains(*member) || is_new && fresh_lane.contains(member)
+        });
         let format_key = || format!("{:?} identifier {}", key.get_namespace(), key.get_index());
         if !is_sum_possible(&ranges, sums.score_sum, sums.flagged_by) {
             let cause = format!(

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use nilhaven_identifier::{NormalizedIdentifier, normalize};
 use nilhaven_index::Features;
 use nilhaven_scoring::{BuiltInScorer, convert_to_unix_day};
 
@@ -35,6 +36,13 @@ pub(super) struct LevelRange {
 struct ReportSet {
     features: Features,
     min_single_level: u8,
+}
+
+/// One member's reports on one identifier that must be visible, and those that may be.
+#[derive(Clone, Copy)]
+pub(super) struct ReportBounds {
+    certain: Option<ReportSet>,
+    possible: ReportSet,
 }
 
 fn merge_sets(left: Option<ReportSet>, right: ReportSet) -> ReportSet {
@@ -87,6 +95,7 @@ pub(super) struct LevelModel {
     /// The first and the last possible date of a level. A level never rises with the date.
     days: [u32; 2],
     timelines: HashMap<IdentifierKey, BTreeMap<u16, ReportTimeline>>,
+    imports: HashMap<NormalizedIdentifier, Vec<(u16, ReportSet)>>,
 }
 
 impl LevelModel {
@@ -112,7 +121,19 @@ impl LevelModel {
             ]
             .map(convert_to_unix_day),
             timelines: HashMap::new(),
+            imports: HashMap::new(),
         };
+        for (member, report) in &rules.imported_reports {
+            let features = Features::from_report(
+                report.category.to_index(),
+                report.confirmed_at_ms / 1000,
+                report.amount_minor,
+            );
+            let entry = (*member, model.create_set_from_features(*member, features));
+            for identifier in report.identifiers.iter().cloned() {
+                model.imports.entry(identifier).or_default().push(entry);
+            }
+        }
         for record in records {
             model.add_report(traffic, record);
         }
@@ -168,6 +189,10 @@ impl LevelModel {
             confirmed_unix_s,
             profile.get_amount_minor(),
         );
+        self.create_set_from_features(member, features)
+    }
+
+    fn create_set_from_features(&self, member: u16, features: Features) -> ReportSet {
         ReportSet {
             features,
             min_single_level: self.score_features(member, features)[0],
@@ -184,13 +209,13 @@ impl LevelModel {
     }
 
     /// Returns `None` if no report of `holding`, on the identifier at `index`, can count in `window`.
-    pub(super) fn score_holding(
+    pub(super) fn bound_holding(
         &self,
         history: &History,
         index: u64,
         holding: Holding,
         window: Interval,
-    ) -> Option<LevelRange> {
+    ) -> Option<ReportBounds> {
         let merge_unexpired = |unix_ms: u64| {
             let profiles = holding.iter_profiles().filter(|&profile| {
                 (history.get_expiry_ms(holding.member, index, profile, self.reference_unix_day))
@@ -203,8 +228,8 @@ impl LevelModel {
             .map(|time_us| self.query_ids.convert_to_unix_ms(time_us));
         let certain = merge_unexpired(end_ms + EXPIRY_CLOCK_ERROR_MS);
         let possible =
-            merge_unexpired(start_ms - VISIBILITY_LIMIT_US / 1000 - EXPIRY_CLOCK_ERROR_MS);
-        Some(self.score_sets(holding.member, certain, possible?))
+            merge_unexpired(start_ms - VISIBILITY_LIMIT_US / 1000 - EXPIRY_CLOCK_ERROR_MS)?;
+        Some(ReportBounds { certain, possible })
     }
 
     /// Returns whether a report on `key` that is never retracted was acknowledged by `time_us`.
@@ -222,23 +247,18 @@ impl LevelModel {
     }
 
     /// Returns the members that may have flagged `key` when they scored it at some time in `window`.
-    pub(super) fn score_reports(
+    pub(super) fn bound_reports(
         &self,
         key: IdentifierKey,
         window: Interval,
-    ) -> impl Iterator<Item = (u16, LevelRange)> {
+    ) -> impl Iterator<Item = (u16, ReportBounds)> {
         let timelines = self.timelines.get(&key).into_iter().flatten();
         timelines.filter_map(move |(&member, timeline)| {
-            Some((member, self.score_timeline(member, timeline, window)?))
+            Some((member, Self::bound_timeline(timeline, window)?))
         })
     }
 
-    fn score_timeline(
-        &self,
-        member: u16,
-        timeline: &ReportTimeline,
-        window: Interval,
-    ) -> Option<LevelRange> {
+    fn bound_timeline(timeline: &ReportTimeline, window: Interval) -> Option<ReportBounds> {
         let mut certain = timeline
             .by_visibility_deadline
             .get_union_until(window.start_us);
@@ -253,14 +273,43 @@ impl LevelModel {
                 possible = Some(merge_sets(possible, retracted.report));
             }
         }
-        Some(self.score_sets(member, certain, possible?))
+        possible.map(|possible| ReportBounds { certain, possible })
+    }
+
+    /// Returns each member's levels for `key`, from its reports in `bounds` and its imported ones.
+    pub(super) fn score_identifier(
+        &self,
+        key: IdentifierKey,
+        mut bounds: BTreeMap<u16, ReportBounds>,
+    ) -> Vec<(u16, LevelRange)> {
+        for &(member, report) in self.find_imports(key).into_iter().flatten() {
+            let earlier = bounds.get(&member);
+            let certain = Some(merge_sets(
+                earlier.and_then(|earlier| earlier.certain),
+                report,
+            ));
+            let possible = merge_sets(earlier.map(|earlier| earlier.possible), report);
+            bounds.insert(member, ReportBounds { certain, possible });
+        }
+        (bounds.into_iter())
+            .map(|(member, bounds)| (member, self.score_sets(member, bounds)))
+            .collect()
+    }
+
+    fn find_imports(&self, key: IdentifierKey) -> Option<&Vec<(u16, ReportSet)>> {
+        if self.imports.is_empty() {
+            return None;
+        }
+        let mut value = String::new();
+        key.write_value(&mut value);
+        let identifier = normalize(key.get_type(), &value, None);
+        (self.imports).get(&identifier.expect("a synthetic identifier is valid"))
     }
 
     fn score_sets(
         &self,
         member: u16,
-        certain: Option<ReportSet>,
-        possible: ReportSet,
+        ReportBounds { certain, possible }: ReportBounds,
     ) -> LevelRange {
         LevelRange {
             min: certain.map_or(possible.min_single_level, |set| {

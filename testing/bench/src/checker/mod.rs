@@ -11,6 +11,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+use nilhaven_api::ValidReport;
 use nilhaven_manifest::Policy;
 use nilhaven_scoring::ScorerConfig;
 use rayon::prelude::*;
@@ -48,6 +49,10 @@ pub struct Rules {
     /// Whether the cluster ran release 0.2.0, in which a live member outside the set could add a recent report.
     #[serde(default)]
     pub has_fresh_lane: bool,
+    /// Reports that were saved before the run and are not in the synthetic history, each with its member's index.
+    /// A history file does not store them.
+    #[serde(skip)]
+    pub imported_reports: Vec<(u16, ValidReport)>,
 }
 
 /// The ways in which a history can break a promise.

@@ -6,6 +6,7 @@ mod version_2;
 use std::fs;
 use std::path::Path;
 
+use nilhaven_api::ReportRequest;
 use serde::{Deserialize, Serialize};
 
 use crate::workload::{Traffic, Workload};
@@ -57,6 +58,31 @@ impl RunHistory {
             &self.proposals,
         )?;
         Ok(Summary::new(&traffic, &self.load, &self.nodes, findings))
+    }
+
+    /// Tells the checker that `member` saved the reports in `path`, a JSON Lines file, before the run.
+    pub fn add_imported_reports(&mut self, member: u16, path: &Path) -> Result<(), BenchError> {
+        let reject = |cause: String| BenchError::InvalidFile {
+            path: path.to_owned(),
+            cause,
+        };
+        let rules = &mut self.context.rules;
+        if usize::from(member) >= rules.scorers.len() {
+            return Err(reject(format!("the run has no member with index {member}")));
+        }
+        let bytes = fs::read(path).map_err(BenchError::for_file("read", path))?;
+        for request in serde_json::Deserializer::from_slice(&bytes).into_iter::<ReportRequest>() {
+            let request = request.map_err(|error| reject(error.to_string()))?;
+            let reject_report = |cause| reject(format!("report {:?}: {cause}", request.report_id));
+            let report = (request.validate()).map_err(|error| reject_report(error.to_string()))?;
+            if report.expires_at_ms.is_some() || report.level.is_some() {
+                return Err(reject_report(
+                    "the checker does not model expires_at or level".to_owned(),
+                ));
+            }
+            rules.imported_reports.push((member, report));
+        }
+        Ok(())
     }
 
     /// Writes the history to `path`.

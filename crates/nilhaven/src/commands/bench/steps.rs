@@ -86,6 +86,12 @@ pub(super) enum Step {
         /// Write the summary and the per-second timeline to this file
         #[arg(long, value_name = "FILE")]
         json: Option<PathBuf>,
+        /// A JSON Lines file of reports whose import ended before the run
+        #[arg(long, value_name = "FILE", requires = "importer")]
+        imported: Option<PathBuf>,
+        /// The index of the member that imported it
+        #[arg(long, value_name = "INDEX", requires = "imported")]
+        importer: Option<u16>,
     },
 }
 
@@ -200,10 +206,21 @@ pub(super) fn run_step(step: Step) -> anyhow::Result<()> {
             };
             Ok(run.run_shard(&collector, options)?)
         }
-        Step::Check { file, json } => OutputArgs {
+        Step::Check {
+            file,
             json,
-            history: None,
+            imported,
+            importer,
+        } => {
+            let mut history = RunHistory::read_file(&file)?;
+            if let Some((member, path)) = importer.zip(imported) {
+                history.add_imported_reports(member, &path)?;
+            }
+            OutputArgs {
+                json,
+                history: None,
+            }
+            .finish_run(history)
         }
-        .finish_run(RunHistory::read_file(&file)?),
     }
 }

@@ -98,6 +98,7 @@ impl Scenario {
             reference_unix_day: 20_000,
             key_holders: (0..8).map(|owner| vec![(owner + 1) % 8]).collect(),
             has_fresh_lane: false,
+            imported_reports: Vec::new(),
         };
         let traffic = Traffic::new(
             load_workload(&path, &overrides.map(String::from)).unwrap(),

@@ -344,3 +344,51 @@ fn classification_against_the_policy_is_a_wrong_verdict() {
         );
     });
 }
+
+#[test]
+fn imported_report_counts_once_and_only_while_its_member_is_in_the_set() {
+    let arrival = Arrival {
+        time_us: 1_000_000,
+        sequence: 0,
+        stream: 0,
+        member: 0,
+    };
+    let traffic = Scenario::new(1.0).traffic;
+    let mut holdings = Vec::new();
+    let index = traffic.plan_query(arrival).get_identifiers()[0].get_index();
+    traffic.history.list_holdings(index, &mut holdings);
+    let (holder, level) = (
+        holdings[0].member,
+        holdings[0].iter_profiles().count() as u32,
+    );
+    for (flagged_fraction, importer, absent, outcome, expected_count) in [
+        (0.0, 5, &[][..], create_verdict(8, 1, 1), 0),
+        (0.0, 5, &[], create_verdict(8, 0, 0), 1),
+        (0.0, 5, &[], create_verdict(8, 2, 1), 1),
+        (0.0, 5, &[5], create_verdict(6, 0, 0), 0),
+        (0.0, 5, &[5], create_verdict(6, 1, 1), 1),
+        (1.0, holder, &[], create_verdict(8, level + 1, 1), 0),
+        (1.0, holder, &[], create_verdict(8, level, 1), 1),
+        (1.0, holder, &[], create_verdict(8, level + 1, 2), 1),
+        (1.0, holder ^ 1, &[], create_verdict(8, level + 1, 2), 0),
+    ] {
+        let mut scenario = Scenario::new(flagged_fraction);
+        let key = scenario.traffic.plan_query(arrival).get_identifiers()[0];
+        let mut value = String::new();
+        key.write_value(&mut value);
+        let request: nilhaven_api::ReportRequest = serde_json::from_value(serde_json::json!({
+            "report_id": "case-1",
+            "identifiers": [{"type": key.get_type(), "value": value}],
+            "category": "mule_account",
+            "confirmed_at": "2024-01-01T00:00:00Z",
+        }))
+        .unwrap();
+        scenario.rules.imported_reports = vec![(importer, request.validate().unwrap())];
+        scenario.add_decided_query(arrival, absent, outcome.clone());
+        let violation_count = scenario.check_history().count_violations();
+        assert_eq!(
+            violation_count, expected_count,
+            "{importer} {absent:?} {outcome:?}"
+        );
+    }
+}
