@@ -43,7 +43,7 @@ Run 3 also had 14 s in which that member refused about 1,000 queries/s as `overl
 **A mistake: the import between runs 2 and 3 had random phone numbers, and some are also the workload's.** The checker does not know those reports. It prints three violations of a run, and each of the five that it printed
 names a number in the imported file. The other 67 of run 3 were not examined; about 65 collisions are expected. Runs 4 to 8 had a population of 124 million, which leaves only the collisions with the history.
 
-**The same mistake at a small size, with a checker that models the import** (`bench check --imported`). Run 3's history and file were not kept, so its 67 answers themselves stay unexamined.
+**The same mistake at a small size, with a checker that models the import** (`bench check --imported`). Run 3's history and file are not in the repository, so its 67 answers themselves stay unexamined.
 Four members of one node had 20,000 identifiers. Member 0 imported 50,000 random phone numbers, half of the range that the workload uses. A tenth of the workload's identifiers are phones, and
 each query named one, drawn uniformly from a population of 25,000 or from the history. So 5% of the verdicts should differ, or slightly fewer where the member's level was already as high. One run each, at 100 queries/s:
 

@@ -205,7 +205,7 @@ fn list_candidates(readings: &Readings, options: &Arc<ReadOptions>) -> Vec<Candi
                     }
                 }
                 Some(record)
-                    if candidate.layout.is_exported_row(record)
+                    if candidate.layout.is_exported_report(record)
                         || candidate.layout.has_report(record)
                             && !candidate.is_outranked_by(record) =>
                 {

@@ -238,6 +238,14 @@ impl CsvLayout {
         self.has_export_columns && !self.is_header_quoted && record.is_quoted(0) && record.is_utf8
     }
 
+    /// Returns whether `record` is an exported row with a date, and so not another file's quoted header.
+    pub fn is_exported_report(&self, record: &Record) -> bool {
+        self.is_exported_row(record)
+            && (self.header.iter().zip(&record.cells)).any(|(name, cell)| {
+                name == "confirmed_at" && cell.starts_with(|first: char| first.is_ascii_digit())
+            })
+    }
+
     pub fn map_cells(&self, record: &Record, is_needed: FieldFilter) -> RowValues {
         let mut values = RowValues {
             is_exact: self.is_exported_row(record),
@@ -278,7 +286,7 @@ impl CsvLayout {
 
     /// Returns whether `record` has the names of columns, which need not be this layout's.
     pub fn is_header(&self, record: &Record) -> bool {
-        if self.is_exported_row(record) {
+        if self.is_exported_report(record) {
             return false;
         }
         let is_never_a_value =

@@ -86,6 +86,29 @@ fn a_header_with_other_columns_stops_the_import_before_any_row() {
 }
 
 #[test]
+fn a_quoted_header_with_other_columns_after_an_export_stops_the_import() {
+    let export_header =
+        "report_id,type,value,category,confirmed_at,amount_minor,currency,expires_at";
+    let quote_cells = |line: &str| format!("\"{}\"\n", line.replace(',', "\",\""));
+    let row = quote_cells("c-1,device,d-1,other,2024-01-05T00:00:00Z,,,");
+    for header in [
+        "report_id,type,value,category,confirmed_at,amount_minor,currency,closed_at",
+        "value,type,report_id,category,confirmed_at,amount_minor,currency,expires_at",
+        "report_id,device,analyst,category,confirmed_at,amount_minor,currency,expires_at",
+    ] {
+        for row_count in [1, 100] {
+            let (rows, header) = (row.repeat(row_count), quote_cells(header));
+            let cause = format!("line {} is a header with other columns", row_count + 2);
+            assert_refusal(
+                &format!("{export_header}\n{rows}{header}{row}"),
+                &[],
+                &cause,
+            );
+        }
+    }
+}
+
+#[test]
 fn an_invalid_value_that_names_a_field_is_no_header() {
     for content in [
         "report_id,type,value\nc-1,device,device_id=\nc-2,device,d-2\n",
