@@ -14,7 +14,7 @@ The [known issues](../../docs/known-issues.md) list the reproduced bugs. Indepen
 | upgrade | A member of 0.4.0 under a manifest of format 3 has its queries refused, while `/readyz` gives 200. | seen once |
 | scoring | A sweep, a new leader or a retried call can commit the fallback level of an instance that has not polled yet. | read |
 | scoring | A node that restarts during a restore's sweep may refuse its service's reads. | read; one try passed |
-| upgrade | `has_budget_quorum` counts an aggregator that is down as having budget, which could hide a stalled scan. A restart within a page spends that page's budget again. | read |
-| upgrade | At `import_per_s` 20, a scan retried without a pause: about 57,000 refused elements for 500 reports. | seen once |
+| upgrade | `has_budget_quorum` counts an aggregator that is down as having budget, which could hide a stalled scan until it returns. Counting it as exhausted would instead end an import for a cause that passes. A restart within a page spends that page's budget again. | read |
+| upgrade | At `import_per_s` 20, a scan retried without a pause: about 57,000 refused elements for 500 reports. | seen once. By the code, each of up to 256 reports retries after 200 ms, without a backoff. |
 | tokens | A superseded node still serves `GET /v1/tokens`, perhaps with an old list. | seen once |
 | standby | A ready member withdrew its cover for 3.7 s, 15 s after a run's last fault. The cause was not traced. | seen once |

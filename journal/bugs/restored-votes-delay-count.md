@@ -1,12 +1,12 @@
 # A dispute stayed open for up to 10 minutes after restores
 
-**Found** by the independent tester of histories, a model: after restores, 3 of 73 disputes were still `open` two minutes after their review period. That history was not kept.
+**Found** by the independent tester of histories, a model: after restores, 3 of 73 disputes were still `open` two minutes after their review period. That history is no longer available.
 
 **Cause.** A backup has the ballots of matched disputes only, so a restored member may vote again under a new nonce. A relay keeps a member's first vote, and a relay that restarts gets the new one.
 Shares over different votes do not open. Unless a threshold of relays agreed on every member's vote, the count waited for their cleanup, every 10 minutes.
 A script showed it on real processes: while one member is down, another is restored twice, and after each restore another of three relays restarts. The dispute was open 60 s after the first member's return. With intact disks it closed in 4 s.
 
-**Fix.** A disputer stops asking once it has the count. A relay that has given its share 15 times therefore collects all votes again.
+**Fix.** A disputer stops asking once it has the count. A relay that has given its share 15 times therefore collects all votes again. The script's dispute then closed after 21 to 22 s, in three runs.
 
 **Rejected.** A nonce that is derived from the notice: a vote with other bits would reuse the masks. A request by the disputer to start over: it needs state at the leader, and saves only seconds.
 
