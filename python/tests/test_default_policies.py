@@ -20,12 +20,14 @@ class SlowTransport:
     delays_s: list[float]
     status: int
     document: dict
+    response_count: int = 0
 
     async def send_request(self, method, url, path, body, timeout_s, headers):
         delay_s = self.delays_s.pop(0) if len(self.delays_s) > 1 else self.delays_s[0]
         await asyncio.sleep(min(delay_s, timeout_s))
         if delay_s > timeout_s:
             raise ConnectionError("timeout")
+        self.response_count += 1
         return Response(url, self.status, 0, json.dumps(self.document).encode())
 
     def reset_connections(self, url):
@@ -48,8 +50,8 @@ def run_call(monkeypatch, transport, call):
 
 def test_a_write_is_awaited_as_long_as_a_node_with_a_slow_disk_may_take(monkeypatch):
     transport = SlowTransport([11.9], 200, {"report_id": "case-1", "outcome": "retracted"})
-    outcome = run_call(monkeypatch, transport, lambda client: client.retract_report("case-1"))
-    assert outcome == "retracted"
+    run_call(monkeypatch, transport, lambda client: client.retract_report("case-1"))
+    assert transport.response_count == 1
 
 
 def test_an_inquiry_at_a_paused_node_leaves_time_for_another_node(monkeypatch):

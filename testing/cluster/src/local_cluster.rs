@@ -13,8 +13,8 @@ use crate::files::{create_directory, remove_path, write_json};
 use crate::process::{request_exit, send_signal, spawn_node, wait_or_kill};
 use crate::{ClusterError, ClusterFile, NodeInfo, PreparedCluster};
 
-/// How long a node may take to exit after SIGTERM before it is killed.
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a node may take to exit after SIGTERM before it is killed. A store's leader first waits up to 5 s for its covers.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const READY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const LOG_TAIL_LINES: usize = 15;
