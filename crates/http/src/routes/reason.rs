@@ -15,6 +15,8 @@ const RECOGNIZABLE_TYPES: [IdentifierType; 5] = [
     IdentifierType::Phone,
     IdentifierType::Ip,
 ];
+/// As in `source:ip:VALUE`.
+const MAX_LABEL_COUNT: usize = 3;
 /// Any other letters before digits are taken for a reference, such as `INC0012345678`.
 const TYPE_LABELS: [&str; 6] = ["iban", "card", "pan", "phone", "tel", "ip"];
 
@@ -48,45 +50,81 @@ pub(super) fn parse_reason(headers: &HeaderMap) -> Result<Option<String>, FieldE
 fn strip_label(text: &str) -> Option<&str> {
     let strip_name = |name: &&str| {
         let (prefix, rest) = text.split_at_checked(name.len())?;
-        prefix.eq_ignore_ascii_case(name).then_some(rest)
+        prefix
+            .eq_ignore_ascii_case(name)
+            .then(|| rest.trim_start_matches('.'))
     };
     (text.split_once(':').map(|(_, rest)| rest)).or_else(|| TYPE_LABELS.iter().find_map(strip_name))
+}
+
+/// Returns whether `text` has groups of 4, 2 and 2 characters in a row. No card number is written so.
+fn contains_date(text: &str) -> bool {
+    let lengths = Vec::from_iter(text.split([' ', '-']).map(str::len));
+    lengths.windows(3).any(|window| window == [4, 2, 2])
+}
+
+/// Returns whether `text` has an IPv4 address. After a word that names no type, as in `section-3.2.1.4`, it is a reference.
+fn contains_ipv4_address(text: &str) -> bool {
+    let is_reference = |prefix: &str| {
+        prefix.ends_with(char::is_alphabetic)
+            && !TYPE_LABELS
+                .iter()
+                .any(|label| label.eq_ignore_ascii_case(prefix))
+    };
+    let is_address = |part: &str| {
+        (Rules::Current.normalize(IdentifierType::Ip, part.trim_end_matches('.'), None)).is_ok()
+    };
+    let mut words =
+        text.split(|character: char| !character.is_alphanumeric() && !".-_".contains(character));
+    text.contains('.')
+        && words.any(|word| {
+            let parts = word.split(['-', '_']);
+            let prefixes = std::iter::once("").chain(parts.clone());
+            (prefixes.zip(parts)).any(|(prefix, part)| !is_reference(prefix) && is_address(part))
+        })
 }
 
 /// Returns whether consecutive words of `text` are a valid identifier of a recognizable type.
 pub(super) fn contains_identifier(text: &str) -> bool {
     let is_valid = |candidate: &str| {
-        (RECOGNIZABLE_TYPES.iter())
-            .any(|&kind| Rules::Current.normalize(kind, candidate, None).is_ok())
+        (RECOGNIZABLE_TYPES.iter()).any(|&kind| {
+            Rules::Current.normalize(kind, candidate, None).is_ok()
+                && !(kind == IdentifierType::Card && contains_date(candidate))
+        })
     };
-    let is_identifier =
-        |candidate: &str| is_valid(candidate) || strip_label(candidate).is_some_and(is_valid);
+    let is_identifier = |candidate: &str| {
+        let suffixes = std::iter::successors(Some(candidate), |text| strip_label(text));
+        suffixes.take(MAX_LABEL_COUNT + 1).any(is_valid)
+    };
     // The first split leaves addresses whole, and the second separates a number from a prefix such as `card-`.
-    // The others do that for an email or IPv4 address, and for an IPv6 address.
+    // The others do that for an email address, and for an IPv6 address.
     let splits = [
         ("@.:+-_", true),
         ("+", true),
-        ("@.", text.contains('.')),
+        ("@.+-_", text.contains('@')),
+        ("@.", text.contains('@')),
         (":", text.contains(':')),
     ];
-    (splits.into_iter().filter(|(_, is_needed)| *is_needed)).any(|(inner_punctuation, _)| {
-        let words: Vec<_> = text
-            .split(|character: char| {
-                !character.is_alphanumeric() && !inner_punctuation.contains(character)
-            })
-            .map(|word| word.trim_end_matches(['.', ':']))
-            .filter(|word| !word.is_empty())
-            .collect();
-        (0..words.len())
-            .filter(|&start| {
-                words[start]
-                    .contains(|character: char| character.is_numeric() || "@:".contains(character))
-            })
-            .any(|start| {
-                (start + 1..=words.len().min(start + MAX_IDENTIFIER_WORDS))
-                    .any(|end| is_identifier(&words[start..end].join(" ")))
-            })
-    })
+    contains_ipv4_address(text)
+        || (splits.into_iter().filter(|(_, is_needed)| *is_needed)).any(|(inner_punctuation, _)| {
+            let words: Vec<_> = text
+                .split(|character: char| {
+                    !character.is_alphanumeric() && !inner_punctuation.contains(character)
+                })
+                .map(|word| word.trim_end_matches(['.', ':']))
+                .filter(|word| !word.is_empty())
+                .collect();
+            (0..words.len())
+                .filter(|&start| {
+                    words[start].contains(|character: char| {
+                        character.is_numeric() || "@:".contains(character)
+                    })
+                })
+                .any(|start| {
+                    (start + 1..=words.len().min(start + MAX_IDENTIFIER_WORDS))
+                        .any(|end| is_identifier(&words[start..end].join(" ")))
+                })
+        })
 }
 
 #[cfg(test)]
@@ -105,6 +143,12 @@ mod tests {
             "login from 81.2.69.142.",
             "erasure request for email:jane.doe@example.com",
             "jane@example.com:cleared",
+            "case-1:email:jane@my-bank.org",
+            "email:jane@my-bank.org:cleared",
+            "src:ip:2a00:1450:4009:81f::200e",
+            "ip-81.2.69.142",
+            "ip.81.2.69.142",
+            "2027-06-08 4539 1488 0343 6467",
             "ip:81.2.69.142",
             "ip:2a00:1450:4009:81f::200e",
             "ip-2a00:1450:4009:81f::200e",
@@ -120,6 +164,9 @@ mod tests {
         for text in [
             "",
             "case-2291",
+            "per AML policy section-3.2.1.4",
+            "case FRD-27.11.13.54, sent by agent_2.14.1.7",
+            "nightly run 2027-06-08 21:14:00",
             "ticket:4711, see 4.2.1 of 2027-01-09T10:30:05Z",
             "CASE-2027-000123, INC0012345678",
             "GDPR Art. 17 request of 2027-01-09 10:30",
