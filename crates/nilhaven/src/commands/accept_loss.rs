@@ -27,12 +27,23 @@ pub fn run_accept_loss(args: AcceptLossArgs) -> anyhow::Result<()> {
     let client = args.connection.create_client()?;
     let generation_id = args.generation_id;
     let acceptance = LossAcceptanceRequest { generation_id };
-    let receipt = block_on(async { Ok(client.accept_loss_of(&acceptance).await?) })?;
+    let (receipt, is_restore_unfinished) = block_on(async {
+        let receipt = client.accept_loss_of(&acceptance).await?;
+        // Only the form without an ID ends a restore. A store that is behind does not show one.
+        let store = match acceptance.generation_id {
+            Some(_) => client.get_status().await?.node.store,
+            None => None,
+        };
+        Ok((receipt, store.is_some_and(|store| store.restore_unfinished)))
+    })?;
     ensure!(
         receipt.new_history || acceptance.generation_id.is_none(),
         "the store has another generation ID now, and may lack restored reports; repeat the restore"
     );
-    let text = if receipt.new_history {
+    let text = if is_restore_unfinished {
+        eprintln!("warning: {UNFINISHED_RESTORE_MESSAGE}");
+        "started a new history"
+    } else if receipt.new_history {
         NEW_HISTORY_MESSAGE
     } else {
         "the report store is not behind"

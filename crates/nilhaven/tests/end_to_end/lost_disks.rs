@@ -708,6 +708,24 @@ fn restore_does_not_end_the_omission_of_an_interrupted_restore() {
 }
 
 #[test]
+fn accept_loss_with_a_generation_id_warns_of_an_interrupted_restore() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let directory = TestDirectory::create();
+    let backup = directory.join("backup").display().to_string();
+    cluster.save_report(NODES[0], "case-0", &["earlier-mule"]);
+    run_command(&cluster, &["backup", &backup]).unwrap();
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+    let batch = build_partial_batch(&backup, build_report("case-1", &["mule"]));
+    cluster.send_until_available(NODES[0], "POST", "/v1/reports/batch", &batch);
+    let id = get_store_status(&cluster, NODES[0])["generation_id"].take();
+    let arguments = ["accept-loss", "--generation-id", id.as_str().unwrap()];
+    let output = run_command(&cluster, &arguments).unwrap();
+    assert!(output.contains("verdicts omit this member"), "{output}");
+    assert!(!output.contains("counts again"), "{output}");
+}
+
+#[test]
 fn interrupted_restore_warns_of_the_omission() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
