@@ -12,7 +12,7 @@ A conflict in every case was rejected: one push of all levels would leave the op
 
 **Cost.** Up to 12 bytes for each report whose level has changed since a loss. One revision can have two contents over time, the second after the restore.
 
-**Limit.** A purge of the stale content has the level change's revision, so a lost renewal does not undo it.
+**Limit.** This fix left purges and second losses out. [One rule](level-change-counts-as-content-write.md) has replaced it.
 
-**Tests.** `level_change_after_a_loss_is_merged_with_the_lost_amendments_in_any_order`, `lost_amendment_does_not_replace_content_from_after_the_loss` and `amendment_that_a_later_level_change_has_not_seen_is_sent_or_named`.
+**Tests.** `level_change_after_a_loss_is_merged_with_the_lost_amendments_in_any_order`, `lost_amendment_does_not_replace_content_from_after_the_loss` and `amendment_that_a_later_level_change_has_not_seen_is_sent`.
 The model test's model had the same rule as the store, and now merges too.

@@ -3,6 +3,8 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::{FIRST_REVISION, ReportWrite};
+
 /// Body of `POST /v1/report-purges`, which retracts one page of expired reports.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,7 +32,7 @@ pub struct PurgeResponse {
 pub struct RetractionRestore {
     /// IDs that a backup lists as retracted.
     pub report_ids: Vec<String>,
-    /// Further IDs, which a purge has retracted. A report that [is newer](PurgedRevision::is_replaced_by) stays.
+    /// Further IDs, which a purge has retracted. A report that [is newer](PurgedRevision::compare_content) stays.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub purges: Vec<PurgedRevision>,
 }
@@ -41,29 +43,62 @@ pub struct RetractionRestore {
 pub struct PurgedRevision {
     /// The report's ID.
     pub report_id: String,
-    /// Its revision.
+    /// The revision of its last save or amendment. A change of the level does not count.
     pub revision: u64,
     /// Its expiry, as a Unix time.
     pub expires_at_ms: i64,
     /// The [`crate::Provenance::history`] of the purge.
     #[serde(default)]
     pub history: u32,
+    /// The history of `revision`.
+    #[serde(default)]
+    pub content_history: u32,
+}
+
+/// How a purge relates to the content of a report with its ID.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PurgeOrder {
+    /// The purge has erased that content, or a later one.
+    Erased,
+    /// The content is a later write, which the purge has not seen.
+    Renewed,
+    /// The purged content was written later, but not under a higher revision.
+    Conflict,
 }
 
 impl PurgedRevision {
-    /// Returns whether a report with this ID, `revision`, `expires_at_ms` and `history` is a write that the purge has not seen.
-    pub fn is_replaced_by(&self, revision: u64, expires_at_ms: Option<i64>, history: u32) -> bool {
-        history > self.history
-            || revision > self.revision
-            || (revision == self.revision && expires_at_ms != Some(self.expires_at_ms))
+    /// Returns the write whose content the purge has erased.
+    pub fn get_content_write(&self) -> ReportWrite {
+        let (history, revision) = (self.content_history, self.revision);
+        ReportWrite { history, revision }
+    }
+
+    /// Compares the purge with the content of `write`, which has `expires_at_ms`.
+    pub fn compare_content(&self, write: ReportWrite, expires_at_ms: Option<i64>) -> PurgeOrder {
+        let purged = self.get_content_write();
+        let is_rival =
+            write.revision >= purged.revision && expires_at_ms != Some(self.expires_at_ms);
+        let is_renewed = match write.revision {
+            FIRST_REVISION => write.history > self.history || is_rival,
+            // Backups of release 0.6.0 have no histories, so two of their writes can be equal.
+            _ => write.is_later_than(purged) || (write == purged && is_rival),
+        };
+        match (is_renewed, is_rival) {
+            (true, _) => PurgeOrder::Renewed,
+            (false, true) => PurgeOrder::Conflict,
+            (false, false) => PurgeOrder::Erased,
+        }
     }
 }
 
 /// The answer to `POST /v1/retraction-restores`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetractionRestoreReceipt {
     /// Number of the request's IDs that are retracted, now or before. Only a purge can spare one.
     pub retracted: u64,
+    /// The reports that stay because of a [`PurgeOrder::Conflict`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub conflicts: Vec<String>,
 }
 
 /// Body of `POST /v1/compactions`.

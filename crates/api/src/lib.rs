@@ -33,6 +33,7 @@ mod statistics;
 mod status;
 mod time_range;
 mod token;
+mod write_order;
 
 pub use admin::{
     ApprovalReceipt, Attestation, Cover, DecisionRecord, Injection, ManifestApproval,
@@ -57,7 +58,7 @@ pub use dispute::{
 };
 pub use dispute_backup::{DisputeBackupPage, DisputeRestoreReceipt, EncryptedDisputes};
 pub use erasure::{
-    CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, PurgedRevision,
+    CompactionReceipt, CompactionRequest, PurgeOrder, PurgeRequest, PurgeResponse, PurgedRevision,
     RetractionRestore, RetractionRestoreReceipt, TimeConfirmationReceipt, TimeConfirmationRequest,
 };
 pub use explanation::{PaymentReference, QueryAttempt, QueryExplanation};
@@ -72,7 +73,7 @@ pub use jiff::civil::Date;
 pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
 pub use nilhaven_manifest::Verdict;
 pub use problem::{FieldError, Problem, ProblemCode};
-pub use provenance::{ContentWrite, Origin, Provenance, RebuildDetails};
+pub use provenance::{Origin, Provenance, RebuildDetails};
 pub use query::{
     IdentifierEntry, IdentifierError, IdentifierResult, Priority, QueryRequest, QueryResponse,
     RefusalCause, RefusalResponse, VerdictResponse,
@@ -107,6 +108,7 @@ pub use token::{
     ScopeSet, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenList, TokenName,
     TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };
+pub use write_order::{ReportDifference, ReportWrite, ReportWrites};
 
 /// Deserializes an optional request field, for which `null` equals an omitted field.
 fn deserialize_or_default<

@@ -6,7 +6,9 @@ use std::fmt;
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use crate::{EncryptedDisputes, FIRST_REVISION, NormalizedIdentifier, ValidReport};
+use crate::{
+    EncryptedDisputes, FIRST_REVISION, NormalizedIdentifier, ReportWrite, ReportWrites, ValidReport,
+};
 
 const SEPARATOR: char = '.';
 
@@ -19,34 +21,18 @@ pub struct Provenance {
     /// The number of losses that the member had accepted when a client wrote the revision.
     /// It is 0 until the first loss after release 0.6.0.
     pub history: u32,
-    /// If the revision has changed only the level, and follows a loss: the write whose content it has kept.
+    /// If the revision has changed only the level, or is the result of a merge: the write whose content it has.
     #[serde(default)]
-    pub content_write: Option<ContentWrite>,
-}
-
-/// The save or amendment that gave a report its content.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ContentWrite {
-    /// Its [`Provenance::history`].
-    pub history: u32,
-    /// Its revision.
-    pub revision: u64,
+    pub content_write: Option<ReportWrite>,
 }
 
 impl Provenance {
-    /// Returns the write that gave its content to `revision`, which has this provenance.
-    pub fn get_content_write(self, revision: u64) -> ContentWrite {
+    /// Returns the writes of `revision`, which has this provenance.
+    pub fn get_writes(self, revision: u64) -> ReportWrites {
         let history = self.history;
-        (self.content_write).unwrap_or(ContentWrite { history, revision })
-    }
-
-    /// Returns whether this is a change of the level that has kept older content than that of `write`.
-    pub fn lacks_content_of(self, write: ContentWrite) -> bool {
-        self.content_write.is_some_and(|own| {
-            // A client may have saved the first revision again after the loss.
-            write.revision > own.revision
-                && (write.history >= own.history || own.revision == FIRST_REVISION)
-        })
+        let level = ReportWrite { history, revision };
+        let content = self.content_write.unwrap_or(level);
+        ReportWrites { content, level }
     }
 
     /// Splits an element of [`crate::ReportPage::token_proofs`] into the proofs and the provenance,
@@ -62,7 +48,7 @@ impl Provenance {
                 .next()
                 .zip(fields.next())
                 .and_then(|(history, revision)| {
-                    Some(ContentWrite {
+                    Some(ReportWrite {
                         history: history.parse().ok()?,
                         revision: revision.parse().ok()?,
                     })
@@ -95,7 +81,7 @@ impl fmt::Display for Provenance {
             write!(formatter, "{SEPARATOR}{}", self.history)?;
         }
         match self.content_write {
-            Some(ContentWrite { history, revision }) => {
+            Some(ReportWrite { history, revision }) => {
                 write!(formatter, "{SEPARATOR}{history}{SEPARATOR}{revision}")
             }
             None => Ok(()),
@@ -159,7 +145,7 @@ mod tests {
 
     #[test]
     fn provenance_follows_the_proofs() {
-        let write = Some(ContentWrite {
+        let write = Some(ReportWrite {
             history: 3,
             revision: 7,
         });

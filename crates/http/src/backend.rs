@@ -356,11 +356,12 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         }
     }
 
-    /// Like [`Self::restore_retractions`], for purges. Returns the number of newer reports, which stay.
+    /// Like [`Self::restore_retractions`], for purges, which spare newer reports.
     fn restore_purges(
         &self,
         _purges: Vec<nilhaven_api::PurgedRevision>,
-    ) -> impl Future<Output = Result<usize, ReportError>> + Send {
+    ) -> impl Future<Output = Result<nilhaven_api::RetractionRestoreReceipt, ReportError>> + Send
+    {
         async {
             Err(ReportError::NotSaved(
                 "this backend restores no purges".to_owned(),

@@ -5,8 +5,8 @@
 use std::{collections::HashMap, path::Path};
 
 use nilhaven_api::{
-    BackupCheck, CONFIG_TOKEN_NAME, Provenance, PurgedRevision, ReportPage, ReportRequest,
-    ReportState, StatisticsRow,
+    BackupCheck, CONFIG_TOKEN_NAME, Provenance, PurgeOrder, PurgedRevision, ReportDifference,
+    ReportPage, ReportRequest, ReportState, StatisticsRow,
 };
 use nilhaven_client::Client;
 
@@ -156,7 +156,8 @@ impl PreviousBackup {
                     (Some(None), Some(saved))
                         if self.comparison == Comparison::Everything
                             && purges.get(&report_id).is_some_and(|purge| {
-                                is_purge_replaced(purge, (&saved, self.cursors[index].provenance))
+                                compare_purge(purge, (&saved, self.cursors[index].provenance))
+                                    != PurgeOrder::Erased
                             }) =>
                     {
                         let description = format!("the renewal of the purged report {report_id:?}");
@@ -165,8 +166,9 @@ impl PreviousBackup {
                     (Some(None), _) => {}
                     // No restore would repeat that purge.
                     (Some(Some(present)), None)
-                        if (self.cursors[index].purge.as_ref())
-                            .is_some_and(|purge| is_purge_replaced(purge, *present)) => {}
+                        if (self.cursors[index].purge.as_ref()).is_some_and(|purge| {
+                            compare_purge(purge, *present) == PurgeOrder::Renewed
+                        }) => {}
                     (Some(Some(present)), Some(saved)) => {
                         self.check_revision(*present, (&saved, self.cursors[index].provenance))?
                     }
@@ -181,24 +183,24 @@ impl PreviousBackup {
         Ok(())
     }
 
-    /// Within a history, only an upgrade or the restore of a lost amendment changes the content of a revision.
+    /// Fails if a restore of `saved` would change the report or be a conflict.
     fn check_revision(
         &self,
         (present, provenance): (&ReportRequest, Provenance),
         (saved, saved_provenance): (&ReportRequest, Provenance),
     ) -> Result<(), ImportError> {
-        let compute_checksum = |report: &ReportRequest| {
-            let report = report.validate_under(nilhaven_api::Rules::Stored).ok();
-            report.map(|report| report.compute_checksum(false))
+        let writes = provenance.get_writes(present.revision);
+        let saved_writes = saved_provenance.get_writes(saved.revision);
+        // Within a history, only an upgrade changes the values of a write.
+        let is_comparable =
+            |write, saved_write| write != saved_write || self.is_same_history == Some(false);
+        let difference = ReportDifference {
+            has_other_content: is_comparable(writes.content, saved_writes.content)
+                && !has_same_content(present, saved),
+            has_other_level: is_comparable(writes.level, saved_writes.level)
+                && present.level != saved.level,
         };
-        let is_missing = present.revision < saved.revision
-            || (provenance.lacks_content_of(saved_provenance.get_content_write(saved.revision))
-                && compute_checksum(present) != compute_checksum(saved))
-            || (present.revision == saved.revision
-                && self.is_same_history == Some(false)
-                && !saved_provenance
-                    .lacks_content_of(provenance.get_content_write(present.revision))
-                && !has_same_content(present, saved));
+        let is_missing = !writes.includes_writes(saved_writes, difference);
         if is_missing && self.comparison == Comparison::Everything {
             let (revision, report_id) = (saved.revision, &saved.report_id);
             let description = format!("revision {revision} of the report {report_id:?}");
@@ -277,17 +279,23 @@ impl PreviousBackup {
     }
 }
 
-fn is_purge_replaced(
+fn compare_purge(
     purge: &PurgedRevision,
     (report, provenance): (&ReportRequest, Provenance),
-) -> bool {
+) -> PurgeOrder {
     let expires_at_ms = report.expires_at.map(|time| time.as_millisecond());
-    purge.is_replaced_by(report.revision, expires_at_ms, provenance.history)
+    purge.compare_content(
+        provenance.get_writes(report.revision).content,
+        expires_at_ms,
+    )
 }
 
-/// A restore gives each identifier its canonical form, so the spellings may differ.
+/// Ignores the revisions and the levels. A restore gives each identifier its canonical form, so the spellings may differ.
 fn has_same_content(present: &ReportRequest, saved: &ReportRequest) -> bool {
-    let normalize =
-        |report: &ReportRequest| report.validate_under(nilhaven_api::Rules::Stored).ok();
-    present == saved || normalize(present).is_some_and(|report| Some(report) == normalize(saved))
+    let compute_checksum = |report: &ReportRequest| {
+        let report = report.validate_under(nilhaven_api::Rules::Stored).ok();
+        report.map(|report| report.compute_checksum(false))
+    };
+    present == saved
+        || compute_checksum(present).is_some_and(|own| Some(own) == compute_checksum(saved))
 }

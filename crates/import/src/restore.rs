@@ -16,7 +16,7 @@ use std::{
 use futures::{Stream, StreamExt, TryStreamExt};
 use nilhaven_api::{
     EncryptedDisputes, HistoryState, LossAcceptanceRequest, ReportOutcome, RestoreCompletion,
-    RetractionRestore, StoreState, TokenRestoreReceipt,
+    RetractionRestore, RetractionRestoreReceipt, StoreState, TokenRestoreReceipt,
 };
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::StorageKeys;
@@ -329,19 +329,20 @@ impl RestoreAttempt<'_> {
             purges,
             levels,
         } = (tokio::task::spawn_blocking(parse_lines).await).expect("the parser panicked")?;
-        let mut retraction_count = 0;
+        let mut receipt = RetractionRestoreReceipt::default();
         if !retracted_ids.is_empty() || !purges.is_empty() {
             let restore = RetractionRestore {
                 report_ids: retracted_ids,
                 purges,
             };
-            retraction_count = (uploader.client.restore_retractions(&restore).await?).retracted;
+            receipt = uploader.client.restore_retractions(&restore).await?;
         }
         let report_ids = Vec::from_iter(reports.iter().map(|report| report.report_id.clone()));
         let outcomes = uploader.upload_reports(reports, token_proofs).await?;
         restore_service_levels(&uploader.client, &levels).await?;
         let outcomes = report_ids.into_iter().zip(outcomes).chain(omitted);
-        Ok((outcomes.collect(), retraction_count))
+        let conflicts = (receipt.conflicts.into_iter()).map(|id| (id, ReportOutcome::Conflict));
+        Ok((outcomes.chain(conflicts).collect(), receipt.retracted))
     }
 
     /// Passes each entry of `kind` in any file to `restore_entry`. Those of one file have no order.

@@ -2,12 +2,12 @@
 //!
 //! Revisions rise only within one history. After a loss, a later file can have a lower or equal one,
 //! which is either left from before the loss or a new write. A new write replaces the lost revisions.
-//! A line's [`Provenance`] tells which it is. The files of release 0.6.0 have none:
+//! A line's [`nilhaven_api::Provenance`] tells which it is. The files of release 0.6.0 have none:
 //! if they cannot show that a line amends the same report, the replaced revision is a conflict.
 
 use foldhash::HashMap;
 use nilhaven_api::{
-    FIRST_REVISION, Origin, OutcomeRecord, Provenance, PurgedRevision, StatisticsRow,
+    FIRST_REVISION, Origin, OutcomeRecord, PurgeOrder, PurgedRevision, ReportWrite, StatisticsRow,
 };
 use serde::Serialize;
 
@@ -44,13 +44,17 @@ struct Write {
     /// `None` in a file of release 0.6.0.
     history: Option<u32>,
     origin: Origin,
-    provenance: Provenance,
+    content_write: ReportWrite,
     /// Equal for lines that differ only in their revisions and levels. `None` for an outcome.
     content_checksum: Option<u32>,
     expires_at_ms: Option<i64>,
 }
 
 impl Write {
+    fn is_erased_by(&self, purge: &PurgedRevision) -> bool {
+        purge.compare_content(self.content_write, self.expires_at_ms) == PurgeOrder::Erased
+    }
+
     fn from_report(entry: &BackupReport, has_history: bool) -> Self {
         let (report, provenance) = (&entry.report, entry.get_provenance());
         let valid = validate_report(report).ok();
@@ -58,7 +62,7 @@ impl Write {
             version: Version::new(report.revision, report),
             history: has_history.then_some(provenance.history),
             origin: (valid.as_ref().map(|valid| provenance.get_origin(valid))).unwrap_or_default(),
-            provenance,
+            content_write: provenance.get_writes(report.revision).content,
             content_checksum: valid.map(|valid| valid.compute_checksum(false)),
             expires_at_ms: report.expires_at.map(|time| time.as_millisecond()),
         }
@@ -69,7 +73,10 @@ impl Write {
             version: Version::new(record.revision, record),
             history: has_history.then_some(history),
             origin: Origin::default(),
-            provenance: Provenance::default(),
+            content_write: ReportWrite {
+                history,
+                revision: record.revision,
+            },
             content_checksum: None,
             expires_at_ms: None,
         }
@@ -90,6 +97,8 @@ pub(crate) enum Selection {
 struct Versions {
     /// `None` before the first line, and after a purge.
     selected: Option<Write>,
+    /// A replaced line with later content than `selected`, or than what a purge has erased. The member merges them.
+    latest_content: Option<Box<Write>>,
     /// The distinct versions of one key so far.
     known: Vec<Version>,
     conflicts: Vec<Version>,
@@ -109,10 +118,24 @@ impl Versions {
             self.known.push(version);
         }
         self.conflicts.extend(conflict);
-        if is_selected {
-            self.conflicts.retain(|conflict| *conflict != version);
-            self.selected = Some(write);
-        }
+        let replaced = match is_selected {
+            true => {
+                self.conflicts.retain(|conflict| *conflict != version);
+                self.selected.replace(write)
+            }
+            false => Some(write),
+        };
+        // The lines of release 0.6.0 have no order but that of their files.
+        let replaced = replaced.filter(|write| write.history.is_some());
+        let candidates = self.latest_content.take().map(|write| *write).into_iter();
+        self.latest_content = (candidates.chain(replaced))
+            .max_by_key(|write| write.content_write.get_sort_key())
+            .filter(|write| {
+                self.selected
+                    .iter()
+                    .all(|selected| write.content_write.is_later_than(selected.content_write))
+            })
+            .map(Box::new);
     }
 
     /// Returns whether `write` replaces `selected`, and the one that is left out if that is a conflict.
@@ -152,31 +175,8 @@ impl Versions {
 
     /// Lets a later save of the report be selected, although its revision is lower.
     fn add_purge(&mut self, purge: &PurgedRevision) {
-        self.selected.take_if(|write| {
-            let history = write.history.unwrap_or(0);
-            !purge.is_replaced_by(write.version.revision, write.expires_at_ms, history)
-        });
-    }
-
-    /// A change of the level does not replace an amendment that it has not seen because of a loss.
-    /// The member merges the two if their revisions are in order.
-    fn classify_replaced_report(&self, entry: &BackupReport) -> Selection {
-        let (revision, provenance) = (entry.report.revision, entry.get_provenance());
-        let content_write = provenance.get_content_write(revision);
-        let Some(selected) = (self.selected.as_ref())
-            .filter(|selected| selected.provenance.lacks_content_of(content_write))
-        else {
-            return Selection::Replaced;
-        };
-        let is_merged = revision == selected.version.revision
-            && provenance.history == selected.provenance.history;
-        if revision < selected.version.revision || is_merged {
-            Selection::Selected
-        } else if Write::from_report(entry, true).content_checksum == selected.content_checksum {
-            Selection::Replaced
-        } else {
-            Selection::Conflict
-        }
+        self.selected.take_if(|write| write.is_erased_by(purge));
+        (self.latest_content).take_if(|write| write.is_erased_by(purge));
     }
 
     fn classify_version(&self, version: Version) -> Selection {
@@ -184,6 +184,8 @@ impl Versions {
             Selection::Selected
         } else if self.conflicts.contains(&version) {
             Selection::Conflict
+        } else if (self.latest_content.as_ref()).is_some_and(|write| write.version == version) {
+            Selection::Selected
         } else {
             Selection::Replaced
         }
@@ -244,10 +246,7 @@ impl RevisionSelection {
             return Selection::Selected;
         }
         let (report, key) = (&entry.report, compute_report_key(&entry.report.report_id));
-        match self.classify_line(key, || Version::new(report.revision, report)) {
-            Selection::Replaced => self.versions[&key].classify_replaced_report(entry),
-            selection => selection,
-        }
+        self.classify_line(key, || Version::new(report.revision, report))
     }
 
     pub fn classify_row(&self, row: &StatisticsRow) -> Selection {
@@ -302,6 +301,8 @@ fn visit_writes(entry: &Entry, mut visit: impl FnMut(Key, u64, &dyn Fn(bool) -> 
 
 #[cfg(test)]
 mod tests {
+    use nilhaven_api::Provenance;
+
     use super::*;
 
     /// `text` is a revision, a letter for the content, and in backup version 4 a history and the letter of the origin.
@@ -383,6 +384,26 @@ mod tests {
     }
 
     #[test]
+    fn renewal_is_sent_although_a_later_level_change_was_purged() {
+        let (renewal, mut level_change) = (parse_write("2b0a"), parse_write("3a1a"));
+        level_change.content_write = parse_write("1a0").content_write;
+        level_change.expires_at_ms = Some(0);
+        let mut versions = Versions::default();
+        versions.add_write(renewal.clone());
+        versions.add_write(level_change.clone());
+        versions.add_purge(&PurgedRevision {
+            report_id: "case".to_owned(),
+            revision: 1,
+            expires_at_ms: 0,
+            history: 1,
+            content_history: 0,
+        });
+        let selections =
+            [renewal, level_change].map(|write| versions.classify_version(write.version));
+        assert_eq!(selections, [Selection::Selected, Selection::Replaced]);
+    }
+
+    #[test]
     fn save_after_a_lost_purge_is_selected() {
         let (mut versions, write) = (Versions::default(), parse_write("1a1"));
         versions.add_write(parse_write("2b0a"));
@@ -391,6 +412,7 @@ mod tests {
             revision: 3,
             expires_at_ms: 0,
             history: 0,
+            content_history: 0,
         });
         versions.add_write(write.clone());
         assert_eq!(

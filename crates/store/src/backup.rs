@@ -5,6 +5,7 @@ use std::io;
 use itertools::Itertools;
 use nilhaven_api::{
     AuditEntry, AuditPosition, BackupVersion, NormalizedIdentifier, PurgedRevision,
+    RetractionRestoreReceipt,
 };
 use nilhaven_crypto::Token;
 
@@ -149,16 +150,26 @@ impl Store {
         outcomes.into_iter().map(convert_outcome).collect()
     }
 
-    /// Repeats the `purges` of a backup, and returns the number of newer reports that they have spared.
-    pub async fn restore_purges(&self, purges: Vec<PurgedRevision>) -> Result<usize, StoreError> {
+    /// Repeats the `purges` of a backup. Repeating the call is safe.
+    pub async fn restore_purges(
+        &self,
+        purges: Vec<PurgedRevision>,
+    ) -> Result<RetractionRestoreReceipt, StoreError> {
         (purges.iter().enumerate())
             .try_for_each(|(position, purge)| validate_report_id(&purge.report_id, position))?;
-        let operations = purges.into_iter().map(Operation::RestorePurge).collect();
-        let outcomes = self
-            .write_restored_rows(operations, true)
-            .await?
-            .into_iter();
-        Ok((outcomes.filter(|outcome| *outcome == Outcome::Applied(false))).count())
+        let operations = (purges.iter().cloned().map(Operation::RestorePurge)).collect();
+        let outcomes = self.write_restored_rows(operations, true).await?;
+        let mut receipt = RetractionRestoreReceipt::default();
+        for (purge, outcome) in purges.into_iter().zip(outcomes) {
+            match outcome {
+                Outcome::Retract(_) => receipt.retracted += 1,
+                Outcome::Save(crate::SaveOutcome::Conflict) => {
+                    receipt.conflicts.push(purge.report_id)
+                }
+                _ => {}
+            }
+        }
+        Ok(receipt)
     }
 
     /// Appends those of `entries` that the audit log lacks, in order. Repeating the call is safe.

@@ -91,13 +91,18 @@ impl StoredReport {
     /// neither is the normalization version, since a retry can precede the report's retokenization.
     /// Levels of different revisions are not compared, so a pushed level makes no retry a conflict.
     pub(crate) fn has_same_content(&self, other: &Self) -> bool {
+        (self.content.level == other.content.level
+            || self.content.revision != other.content.revision)
+            && self.has_same_content_except_level(other)
+    }
+
+    pub(crate) fn has_same_content_except_level(&self, other: &Self) -> bool {
         let (this, other) = (&self.content, &other.content);
         this.category == other.category
             && this.confirmed_at_ms == other.confirmed_at_ms
             && this.amount_minor == other.amount_minor
             && this.currency == other.currency
             && this.expires_at_ms == other.expires_at_ms
-            && (this.level == other.level || this.revision != other.revision)
             && this.victims == other.victims
             && (this.identifiers == other.identifiers
                 || this.list_current_forms() == other.list_current_forms())

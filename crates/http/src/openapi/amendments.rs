@@ -118,24 +118,28 @@ pub(super) fn build_schemas() -> Value {
     });
     let purge = json!({
         "report_id": reference_schema("ReportId"),
-        "revision": describe_type("integer", "A restore spares a higher one, and this one with another expiry."),
+        "revision": describe_type("integer", "That of the report's last save or amendment. A restore spares a later one."),
         "expires_at_ms": describe_type("integer", "The expiry of that revision, as a Unix time."),
         "history": describe_type("integer", "The number of losses before the purge. A restore spares a write from after a further one."),
+        "content_history": describe_type("integer", "The number of losses before that revision."),
     });
     let provenance = json!({
         "original_checksum": {"type": ["integer", "null"], "description": "Identifies the first revision of an amended report."},
         "history": describe_type("integer", "The number of losses before the revision was written."),
-        "content_write": {"type": ["object", "null"], "description": "For a change of the level after a loss, the `history` and `revision` of the write whose content it has kept."},
+        "content_write": {"type": ["object", "null"], "description": "For a change of the level, the `history` and `revision` of the write whose content it has kept."},
     });
     let rebuild_details = json!({
         "report_id": reference_schema("ReportId"),
         "provenance": describe_object(provenance, &[]),
         "suspensions": {"oneOf": [reference_schema("EncryptedDisputes"), {"type": "null"}]},
     });
-    let retracted = json!({"retracted": describe_type("integer", "Number of the request's IDs that are retracted.")});
+    let retracted = json!({
+        "retracted": describe_type("integer", "Number of the request's IDs that are retracted."),
+        "conflicts": describe_array("ReportId"),
+    });
     json!({
         "RetractionRestore": describe_request(retractions, &["purges"]),
-        "PurgedRevision": describe_request(purge, &["history"]),
+        "PurgedRevision": describe_request(purge, &["history", "content_history"]),
         "BackupVersion": describe_request(json!({
             "backup_id": {"type": "string", "description": "Any text that no other backup has."},
             "version": {"type": "integer", "minimum": 0, "description": "A version of the backup contains all lower ones."},
@@ -143,7 +147,7 @@ pub(super) fn build_schemas() -> Value {
         "RestoreCompletion": describe_request(json!({"backups": describe_array("BackupVersion")}), &[]),
         "RestoreCompletionReceipt": describe_object(json!({"unfinished_count": {"type": "integer"}}), &[]),
         "RebuildDetails": describe_object(rebuild_details, &[]),
-        "RetractionRestoreReceipt": describe_object(retracted, &[]),
+        "RetractionRestoreReceipt": describe_object(retracted, &["conflicts"]),
         "ServiceLevel": describe_request(service_level, &[]),
         "ServiceLevelRestore": describe_request(restore, &[]),
         "ServiceLevelReceipt": describe_object(receipt, &[]),

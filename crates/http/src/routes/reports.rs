@@ -366,15 +366,14 @@ impl<B: MemberBackend> ReportRoutes<B> {
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, report_ids = ?all_ids, "restore of retractions requested");
         let entry = caller.audit(AuditAction::Retract).with_reports(&all_ids);
         entry.record(&*self.backend).await?;
+        let retraction_count = report_ids.len() as u64;
         self.backend.restore_retractions(report_ids).await?;
-        let spared_count = match purges.is_empty() {
-            true => 0,
+        let mut receipt = match purges.is_empty() {
+            true => RetractionRestoreReceipt::default(),
             false => self.backend.restore_purges(purges).await?,
         };
-        let retracted = (id_count - spared_count) as u64;
-        Ok(create_json_response(&RetractionRestoreReceipt {
-            retracted,
-        }))
+        receipt.retracted += retraction_count;
+        Ok(create_json_response(&receipt))
     }
 
     pub(super) async fn export_reports(

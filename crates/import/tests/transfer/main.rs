@@ -190,7 +190,10 @@ async fn restore_retractions(
     let retracted = restore.report_ids.len() as u64;
     let tombstones = restore.report_ids.into_iter().map(|id| (id, None));
     member.lock().reports.extend(tombstones);
-    Json(nilhaven_api::RetractionRestoreReceipt { retracted })
+    Json(nilhaven_api::RetractionRestoreReceipt {
+        retracted,
+        conflicts: Vec::new(),
+    })
 }
 
 async fn restore_tokens(

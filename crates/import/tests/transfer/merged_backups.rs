@@ -116,10 +116,10 @@ async fn every_history_contributes_and_no_replaced_or_retracted_content_is_ever_
 }
 
 #[tokio::test]
-async fn amendment_that_a_later_level_change_has_not_seen_is_sent_or_named() {
+async fn amendment_that_a_later_level_change_has_not_seen_is_sent() {
     let original = create_report_line("a", "first", 1);
     // The lost amendment has revision 3.
-    for (level_revision, expected_devices) in [(4, &["first", "lost"][..]), (2, &["first"])] {
+    for (level_revision, expected_conflicts) in [(4, &["a"][..]), (2, &[])] {
         let amendment = add_provenance(create_report_line("a", "lost", 3), &original, 0);
         let line = create_report_line("a", "first", level_revision);
         let mut level_change = add_provenance(line, &original, 1);
@@ -132,9 +132,9 @@ async fn amendment_that_a_later_level_change_has_not_seen_is_sent_or_named() {
         ];
         let (directory, (client, member)) = (write_directory(4, &files), start_member().await);
         let summary = restore_backup(&client, directory.path(), None, 1, |_, _| {}).await;
-        // The mock merges nothing, so a line that is sent gets a conflict too.
-        assert_eq!(summary.unwrap().first_conflicts, ["a"]);
-        assert_eq!(member.lock().sent_devices, expected_devices);
+        // The member decides whether the two merge. The mock only compares their revisions.
+        assert_eq!(summary.unwrap().first_conflicts, expected_conflicts);
+        assert_eq!(member.lock().sent_devices, ["first", "lost"]);
     }
 }
 

@@ -542,7 +542,7 @@ impl MemberBackend for Node {
     async fn restore_purges(
         &self,
         purges: Vec<nilhaven_api::PurgedRevision>,
-    ) -> Result<usize, ReportError> {
+    ) -> Result<nilhaven_api::RetractionRestoreReceipt, ReportError> {
         self.check_history_for_write(true).await?;
         (self.store.restore_purges(purges).await).map_err(convert_write_error)
     }

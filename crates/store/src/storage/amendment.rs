@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::io;
 
-use nilhaven_api::{ContentWrite, FIRST_REVISION, LevelChange};
+use nilhaven_api::{FIRST_REVISION, LevelChange, ReportWrite};
 use nilhaven_crypto::Token;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::codec::{decode, encode};
 use crate::report::{ReportState, SaveOutcome, StoredReport};
 
 /// The row by which a store recognizes the first revision of an amended report.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct ChecksumRow {
     pub checksum: u32,
     /// Whether it is that of a later revision, which has the first one's content if release 0.6.0
@@ -27,7 +27,7 @@ pub(super) struct ChecksumRow {
     pub is_assumed: bool,
     /// See [`nilhaven_api::Provenance::content_write`].
     #[serde(deserialize_with = "crate::codec::deserialize_appended")]
-    pub content_write: Option<ContentWrite>,
+    pub content_write: Option<ReportWrite>,
 }
 
 impl ChecksumRow {
@@ -67,7 +67,7 @@ impl Transaction<'_> {
             }
             Ordering::Greater => {
                 let history = record.history.max(self.progress.write_history);
-                self.replace_report((saved, record.state), report, history)?;
+                self.replace_report((saved, record.state), report, (history, None))?;
                 Ok(SaveOutcome::Amended)
             }
         }
@@ -118,7 +118,7 @@ impl Transaction<'_> {
     pub(super) fn set_content_write(
         &mut self,
         report: &StoredReport,
-        write: ContentWrite,
+        write: ReportWrite,
     ) -> io::Result<()> {
         let report_id = &report.content.report_id;
         let row = self.read_checksum(report_id)?;
@@ -162,24 +162,22 @@ impl Transaction<'_> {
                 amended.content.revision = change.revision;
                 amended.content.level = change.level;
                 let history = record.history.max(self.progress.write_history);
-                let provenance = self.read_saved_provenance(saved, record.history)?;
-                self.replace_report((saved, record.state), &amended, history)?;
-                // The content may precede an amendment that a loss has undone.
-                if history > 0 {
-                    let content_write = provenance.get_content_write(saved.content.revision);
-                    self.set_content_write(&amended, content_write)?;
-                }
+                let content_write = match self.has_legacy_rules {
+                    true => None,
+                    false => Some(self.read_writes(saved, record.history)?.content),
+                };
+                self.replace_report((saved, record.state), &amended, (history, content_write))?;
                 Ok(SaveOutcome::Amended)
             }
         }
     }
 
-    /// Replaces `saved`, which is in `saved_state`, with `amended`, which a client has written in `history`.
+    /// Replaces `saved`, which is in `saved_state`, with `amended`, whose provenance has `history` and `content_write`.
     pub(super) fn replace_report(
         &mut self,
         (saved, saved_state): (&StoredReport, ReportState),
         amended: &StoredReport,
-        history: u32,
+        (history, content_write): (u32, Option<ReportWrite>),
     ) -> io::Result<()> {
         // Hiding the new identifiers would leave neither revision counting in full.
         self.is_staging = false;
@@ -199,11 +197,14 @@ impl Transaction<'_> {
             self.pending_rows
                 .insert(create_aged_levels_key(report_id), None);
         }
-        let checksum_row = match self.read_checksum(report_id)? {
-            Some(mut row) => row.content_write.take().map(|_| row),
-            None => (is_original || is_content_replaced).then(|| ChecksumRow::from_report(saved)),
-        };
-        if let Some(row) = checksum_row {
+        let saved_row = self.read_checksum(report_id)?;
+        let needs_row = is_original || is_content_replaced || content_write.is_some();
+        let row = saved_row.or_else(|| needs_row.then(|| ChecksumRow::from_report(saved)));
+        let row = row.map(|row| ChecksumRow {
+            content_write,
+            ..row
+        });
+        if let Some(row) = row.filter(|_| row != saved_row) {
             self.write_checksum(report_id, row);
         }
         self.delete_expiry_entry(&saved.content);

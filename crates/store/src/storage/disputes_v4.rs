@@ -322,7 +322,7 @@ impl Transaction<'_> {
         amended.content.revision = get_next_revision(saved);
         let record = self.read_record(&saved.content.report_id)?;
         let history = record.map_or(0, |record| record.history);
-        self.replace_report((saved, state), &amended, history)
+        self.replace_report((saved, state), &amended, (history, None))
     }
 
     fn restore_matched_dispute(

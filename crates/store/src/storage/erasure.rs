@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
-use nilhaven_api::PurgedRevision;
+use nilhaven_api::{PurgeOrder, PurgedRevision};
 use nilhaven_crypto::storage::{SearchKey, StorageKeyId};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ use super::state::{CHANGES, COMPACTED_KEY, RECORDS, State, convert_index_error};
 use super::transaction::Transaction;
 use crate::codec::encode;
 use crate::raft_types::Outcome;
-use crate::report::{ReportState, RetractOutcome, StoredReport};
+use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
 
 /// The replicated part of the tracking.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -91,7 +91,7 @@ impl Transaction<'_> {
     fn erase_purged_report(&mut self, purge: &PurgedRevision) -> io::Result<Outcome> {
         self.retract_report(&purge.report_id)?;
         let tombstone = Record {
-            purged: Some((purge.revision, purge.expires_at_ms)),
+            purged: Some((purge.get_content_write(), purge.expires_at_ms)),
             history: purge.history,
             ..Record::create_tombstone(true)
         };
@@ -99,24 +99,27 @@ impl Transaction<'_> {
         Ok(Outcome::Retract(RetractOutcome::Retracted))
     }
 
-    /// Applies [`crate::raft_types::Operation::RestorePurge`], with the outcomes of [`Self::purge_report`].
+    /// Applies [`crate::raft_types::Operation::RestorePurge`], with the outcomes of [`Self::purge_report`] or a conflict.
     pub(super) fn restore_purge(&mut self, purge: &PurgedRevision) -> io::Result<Outcome> {
         let Some(record) = self.read_record(&purge.report_id)? else {
             return self.erase_purged_report(purge);
         };
         if let Some(report) = &record.report {
-            let (revision, expires_at_ms) = (report.content.revision, report.content.expires_at_ms);
-            return match purge.is_replaced_by(revision, expires_at_ms, record.history) {
-                true => Ok(Outcome::Applied(false)),
-                false => self.erase_purged_report(purge),
+            let write = self.read_writes(report, record.history)?.content;
+            return match purge.compare_content(write, report.content.expires_at_ms) {
+                PurgeOrder::Erased => self.erase_purged_report(purge),
+                PurgeOrder::Renewed => Ok(Outcome::Applied(false)),
+                PurgeOrder::Conflict => Ok(Outcome::Save(SaveOutcome::Conflict)),
             };
         }
-        // Two histories have purged the report. The tombstone must cover what either has seen.
+        // Two histories have purged the report. The tombstone keeps the later content.
         let merged = record.get_purge(&purge.report_id).and_then(|saved| {
-            let highest = max_by_key(purge, &saved, |purge| (purge.revision, purge.history));
+            let latest = max_by_key(purge, &saved, |purge| {
+                purge.get_content_write().get_sort_key()
+            });
             let merged = PurgedRevision {
                 history: purge.history.max(saved.history),
-                ..highest.clone()
+                ..latest.clone()
             };
             (merged != saved).then_some(merged)
         });
@@ -152,11 +155,13 @@ impl Transaction<'_> {
                 && !self.progress.is_restore_unfinished()
                 && !self.is_report_suspended(&report)? =>
             {
+                let write = self.read_writes(&report, history)?.content;
                 self.erase_purged_report(&PurgedRevision {
                     report_id: report_id.to_owned(),
-                    revision,
+                    revision: write.revision,
                     expires_at_ms,
                     history: history.max(self.progress.write_history),
+                    content_history: write.history,
                 })
             }
             // This may be a retry after a change of leader.

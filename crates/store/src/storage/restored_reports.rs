@@ -4,7 +4,7 @@
 
 use std::io;
 
-use nilhaven_api::{FIRST_REVISION, Provenance, ValidReport};
+use nilhaven_api::{FIRST_REVISION, Provenance, ReportDifference, ReportWrites, ValidReport};
 use serde::{Deserialize, Serialize};
 
 use super::amendment::ChecksumRow;
@@ -53,15 +53,20 @@ fn create_provenance(row: Option<ChecksumRow>, history: u32) -> Provenance {
 }
 
 impl Transaction<'_> {
-    pub(super) fn read_saved_provenance(
-        &self,
-        saved: &StoredReport,
-        history: u32,
-    ) -> io::Result<Provenance> {
+    fn read_saved_provenance(&self, saved: &StoredReport, history: u32) -> io::Result<Provenance> {
         Ok(create_provenance(
             self.read_checksum(&saved.content.report_id)?,
             history,
         ))
+    }
+
+    /// Returns the writes of `saved`, whose record has `history`.
+    pub(super) fn read_writes(
+        &self,
+        saved: &StoredReport,
+        history: u32,
+    ) -> io::Result<ReportWrites> {
+        Ok((self.read_saved_provenance(saved, history)?).get_writes(saved.content.revision))
     }
 
     pub(super) fn restore_report(&mut self, restored: &RestoredReport) -> io::Result<SaveOutcome> {
@@ -75,72 +80,63 @@ impl Transaction<'_> {
             return Ok(outcome);
         }
         let row = self.read_checksum(report_id)?;
-        // In a changed report, only a merge has left one.
-        let content_write = row.and_then(|row| row.content_write);
         if let Some(checksum) = provenance.original_checksum
             && (is_changed || row.is_none_or(|row| row.is_assumed))
         {
             let row = ChecksumRow {
                 checksum,
                 is_assumed: false,
-                content_write,
+                content_write: row.and_then(|row| row.content_write),
             };
             self.write_checksum(report_id, row);
-        }
-        if let Some(write) = provenance.content_write
-            && is_changed
-            && content_write.is_none()
-        {
-            self.set_content_write(report, write)?;
         }
         Ok(outcome)
     }
 
-    /// If the later of `saved` and `restored` has changed only the level, and a loss has hidden the other's
-    /// content from it, gives the report that content and that level. Otherwise it returns `None`.
-    pub(super) fn merge_level_change(
+    /// Gives the report the later content and the later level of `saved` and `restored`. Returns `None`
+    /// if the rules of a save decide: for a first revision, and for a conflict under one revision.
+    pub(super) fn merge_revisions(
         &mut self,
         (saved, record): (&StoredReport, &Record),
-        restored: (&StoredReport, Provenance),
+        (restored, provenance): (&StoredReport, Provenance),
     ) -> io::Result<Option<SaveOutcome>> {
-        if [saved, restored.0]
-            .iter()
-            .any(|report| report.content.revision == FIRST_REVISION)
-        {
+        let (saved_revision, revision) = (saved.content.revision, restored.content.revision);
+        if saved_revision.min(revision) == FIRST_REVISION {
             return Ok(None);
         }
-        let present = (saved, self.read_saved_provenance(saved, record.history)?);
-        for ((later, later_provenance), (earlier, provenance)) in
-            [(present, restored), (restored, present)]
-        {
-            let (revision, history) = (later.content.revision, later_provenance.history);
-            let content_write = provenance.get_content_write(earlier.content.revision);
-            // An earlier merge has the revision and the history of its level change.
-            let is_ordered = earlier.content.revision < revision
-                || (earlier.content.revision, provenance.history) == (revision, history);
-            if !(is_ordered && later_provenance.lacks_content_of(content_write)) {
-                continue;
-            }
-            if !saved.has_same_content(restored.0) {
-                self.record_erasure();
-                let origin = provenance.get_origin(&earlier.content);
-                if origin.matches(&later_provenance.get_origin(&later.content)) != Some(true) {
-                    return Ok(Some(SaveOutcome::Conflict));
-                }
-            }
-            let mut merged = earlier.clone();
-            (merged.content.revision, merged.content.level) = (revision, later.content.level);
-            let is_changed = revision != saved.content.revision || !saved.has_same_content(&merged);
-            if is_changed {
-                self.replace_report((saved, record.state), &merged, history)?;
-            }
-            self.set_content_write(&merged, content_write)?;
-            return Ok(Some(match is_changed {
-                true => SaveOutcome::Amended,
-                false => SaveOutcome::Duplicate,
-            }));
+        let saved_provenance = self.read_saved_provenance(saved, record.history)?;
+        let saved_writes = saved_provenance.get_writes(saved_revision);
+        let restored_writes = provenance.get_writes(revision);
+        let difference = ReportDifference {
+            has_other_content: !saved.has_same_content_except_level(restored),
+            has_other_level: saved.content.level != restored.content.level,
+        };
+        if difference.has_other_content {
+            // The log has both contents, and the state keeps one.
+            self.record_erasure();
         }
-        Ok(None)
+        let saved_origin = saved_provenance.get_origin(&saved.content);
+        let is_same_report = !difference.has_other_content
+            || saved_origin.matches(&provenance.get_origin(&restored.content)) == Some(true);
+        // Backups of release 0.6.0 have no origins, so their parts are not combined with those of another line.
+        let writes = (saved_writes.merge_with(restored_writes, difference))
+            .filter(|writes| is_same_report || [saved_writes, restored_writes].contains(writes));
+        let Some(writes) = writes else {
+            return Ok((saved_revision != revision).then_some(SaveOutcome::Conflict));
+        };
+        if saved_writes.includes_writes(restored_writes, difference) {
+            if writes.content != saved_writes.content {
+                self.set_content_write(saved, writes.content)?;
+            }
+            return Ok(Some(SaveOutcome::Duplicate));
+        }
+        let select_report = |is_restored| if is_restored { restored } else { saved };
+        let mut merged = select_report(writes.content == restored_writes.content).clone();
+        merged.content.revision = writes.level.revision;
+        merged.content.level = select_report(revision > saved_revision).content.level;
+        let provenance = (writes.level.history, writes.get_separate_content_write());
+        self.replace_report((saved, record.state), &merged, provenance)?;
+        Ok(Some(SaveOutcome::Amended))
     }
 
     pub(super) fn restore_part(
@@ -161,9 +157,8 @@ impl Transaction<'_> {
         (self.progress.unfinished_restores).end_restores(completed_ids);
     }
 
-    /// Returns whether the revisions cannot decide between `saved`, which was written in `saved_history`, and
-    /// `restored`: they amend different reports, or a later history has written the lower one.
-    pub(super) fn has_diverged(
+    /// Returns whether `restored` amends another report than `saved`, which was written in `saved_history`.
+    pub(super) fn is_other_report(
         &self,
         (saved, saved_history): (&StoredReport, u32),
         (restored, provenance): (&StoredReport, Provenance),
@@ -172,17 +167,13 @@ impl Transaction<'_> {
         if revision == FIRST_REVISION {
             return Ok(false);
         }
-        let is_order_reversed = saved_revision > FIRST_REVISION
-            && saved_history != provenance.history
-            && revision.cmp(&saved_revision) == saved_history.cmp(&provenance.history);
         let is_first = saved_revision == FIRST_REVISION;
         // A row from a source file may have a later level than the backup.
         let has_other_level = is_first
             && saved.content.level.is_some()
             && saved.content.level != restored.content.level;
         if saved.has_same_content(restored) && !has_other_level {
-            // That comparison ignores the levels of different revisions.
-            return Ok(is_order_reversed && saved.content.level != restored.content.level);
+            return Ok(false);
         }
         let saved_provenance = self.read_saved_provenance(saved, saved_history)?;
         let saved_origin = saved_provenance.get_origin(&saved.content);
@@ -194,7 +185,7 @@ impl Transaction<'_> {
             // Release 0.6.0 has amended `restored`, and a client has saved the ID after a loss.
             None => is_first && saved_history > provenance.history && !is_extension(),
         };
-        Ok(is_order_reversed || is_other_report)
+        Ok(is_other_report)
     }
 }
 

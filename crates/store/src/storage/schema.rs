@@ -39,7 +39,7 @@
 use std::borrow::Cow;
 use std::io;
 
-use nilhaven_api::{PurgedRevision, ValidReport};
+use nilhaven_api::{PurgedRevision, ReportWrite, ValidReport};
 use nilhaven_crypto::Token;
 use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use serde::{Deserialize, Serialize};
@@ -136,8 +136,8 @@ pub(crate) struct Record<'a> {
     pub report: Option<Cow<'a, StoredReport>>,
     /// Whether a retraction has removed `report`, as opposed to arriving before it.
     pub is_erased: bool,
-    /// The revision and the expiry time of the report, if only a purge has retracted it.
-    pub purged: Option<(u64, i64)>,
+    /// The write of the content and its expiry time, if only a purge has retracted the report.
+    pub purged: Option<(ReportWrite, i64)>,
     /// The [`nilhaven_api::Provenance::history`] of `report`, or of the purge.
     pub history: u32,
 }
@@ -150,6 +150,7 @@ struct RecordFields(
     bool,
     #[serde(deserialize_with = "crate::codec::deserialize_appended")] Option<(u64, i64)>,
     #[serde(deserialize_with = "crate::codec::deserialize_appended")] u32,
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")] u32,
 );
 
 impl<'a> Record<'a> {
@@ -157,16 +158,24 @@ impl<'a> Record<'a> {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let report = self.report.as_deref().map(ReportWithoutId);
         let fields = (self.state, report, self.is_erased);
-        match (self.purged, self.history) {
-            (None, 0) => encode(&fields),
-            (purged, 0) => encode(&(fields, purged)),
-            (purged, history) => encode(&(fields, purged, history)),
+        let purged = (self.purged).map(|(write, expires_at_ms)| (write.revision, expires_at_ms));
+        let content_history = self.purged.map_or(0, |(write, _)| write.history);
+        match (purged, self.history, content_history) {
+            (None, 0, 0) => encode(&fields),
+            (_, 0, 0) => encode(&(fields, purged)),
+            (_, history, 0) => encode(&(fields, purged, history)),
+            (_, history, _) => encode(&(fields, purged, history, content_history)),
         }
     }
 
     /// Also reads the records of earlier formats, which repeat `report_id`.
     pub(crate) fn decode(bytes: &[u8], report_id: &str) -> io::Result<Record<'static>> {
-        let RecordFields(state, mut report, is_erased, purged, history) = decode(bytes)?;
+        let RecordFields(state, mut report, is_erased, purged, history, content_history) =
+            decode(bytes)?;
+        let purged = purged.map(|(revision, expires_at_ms)| {
+            let history = content_history;
+            (ReportWrite { history, revision }, expires_at_ms)
+        });
         if let Some(report) = &mut report {
             report_id.clone_into(&mut report.content.report_id);
         }
@@ -202,11 +211,12 @@ impl<'a> Record<'a> {
     }
 
     pub(super) fn get_purge(&self, report_id: &str) -> Option<PurgedRevision> {
-        (self.purged).map(|(revision, expires_at_ms)| PurgedRevision {
+        (self.purged).map(|(write, expires_at_ms)| PurgedRevision {
             report_id: report_id.to_owned(),
-            revision,
+            revision: write.revision,
             expires_at_ms,
             history: self.history,
+            content_history: write.history,
         })
     }
 }

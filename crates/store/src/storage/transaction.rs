@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
-use nilhaven_api::{Provenance, ScopeSet, TokenError};
+use nilhaven_api::{FIRST_REVISION, Provenance, PurgeOrder, ScopeSet, TokenError};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
 use nilhaven_scoring::ScorerSettings;
@@ -393,16 +393,18 @@ impl<'a> Transaction<'a> {
         };
         let content = &report.content;
         let history = provenance.map_or(self.progress.write_history, |known| known.history);
+        let content_write = (provenance.and_then(|known| known.content_write))
+            .filter(|_| content.revision > FIRST_REVISION);
         let existing = self.find_record(&content.report_id, committed)?;
         if let Some(existing) = &existing {
             if let Some(saved) = &existing.report {
                 self.reveal_report(saved)?;
                 if let Some(provenance) = provenance {
-                    if self.has_diverged((saved, existing.history), (report, provenance))? {
+                    if self.is_other_report((saved, existing.history), (report, provenance))? {
                         return Ok(SaveOutcome::Conflict);
                     }
                     if let Some(outcome) =
-                        self.merge_level_change((saved, existing), (report, provenance))?
+                        self.merge_revisions((saved, existing), (report, provenance))?
                     {
                         return Ok(outcome);
                     }
@@ -410,19 +412,27 @@ impl<'a> Transaction<'a> {
                 if saved.content.revision < content.revision
                     || self.take_migrated_revision(saved, report)?
                 {
-                    self.replace_report((saved, existing.state), report, history)?;
+                    self.replace_report((saved, existing.state), report, (history, content_write))?;
                     return Ok(SaveOutcome::Amended);
                 }
                 return self.compare_save(report, saved);
             }
             let purge = existing.get_purge(&content.report_id);
-            if !(purge.filter(|_| provenance.is_some())).is_some_and(|purge| {
-                purge.is_replaced_by(content.revision, content.expires_at_ms, history)
-            }) {
+            let order = purge.zip(provenance).map(|(purge, provenance)| {
+                let write = provenance.get_writes(content.revision).content;
+                purge.compare_content(write, content.expires_at_ms)
+            });
+            if order != Some(PurgeOrder::Renewed) {
                 // This late retry has put the content in the log again.
                 self.record_erasure();
-                return Ok(SaveOutcome::Retracted);
+                return Ok(match order {
+                    Some(PurgeOrder::Conflict) => SaveOutcome::Conflict,
+                    _ => SaveOutcome::Retracted,
+                });
             }
+        }
+        if let Some(write) = content_write {
+            self.set_content_write(report, write)?;
         }
         self.pending_rows
             .extend(search_keys.into_iter().map(|key| (key, Some(Vec::new()))));

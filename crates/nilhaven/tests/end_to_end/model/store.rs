@@ -15,6 +15,8 @@ pub struct Report {
     pub content: Content,
     /// The revision of the last write that was not a change of the level.
     pub content_revision: u64,
+    /// The [`Store::loss_count`] of that write.
+    pub content_loss_count: u32,
     /// The content of revision 1.
     pub original: Content,
     /// The [`Store::loss_count`] when a client wrote the revision, or when it was purged.
@@ -22,11 +24,11 @@ pub struct Report {
 }
 
 impl Report {
-    /// Returns whether this is a write that the purge of `purged` has not seen.
+    /// Returns whether this is a save or an amendment that the purge of `purged` has not seen.
     fn is_renewal_of(&self, purged: &Self) -> bool {
-        self.loss_count > purged.loss_count
-            || self.revision > purged.revision
-            || (self.revision == purged.revision
+        self.content_loss_count > purged.loss_count
+            || self.content_revision > purged.content_revision
+            || (self.content_revision == purged.content_revision
                 && self.content.expires_at != purged.content.expires_at)
     }
 
@@ -91,6 +93,7 @@ impl Store {
             let report = Report {
                 revision: 1,
                 content_revision: 1,
+                content_loss_count: self.loss_count,
                 content: content.clone(),
                 original: content.clone(),
                 loss_count: self.loss_count,
@@ -112,6 +115,7 @@ impl Store {
             Some(report) if revision > report.revision => {
                 (report.revision, report.content) = (revision, content.clone());
                 (report.content_revision, report.loss_count) = (revision, self.loss_count);
+                report.content_loss_count = self.loss_count;
                 Receipt::Changed
             }
             Some(report) if revision == report.revision && report.content == *content => {
@@ -128,10 +132,12 @@ impl Store {
                 false => Receipt::NotFound,
             };
         };
-        let (mut content, content_revision) = (report.content.clone(), report.content_revision);
+        let content_write = (report.content_revision, report.content_loss_count);
+        let mut content = report.content.clone();
         content.level = change.level;
         let receipt = self.amend_report(&change.report_id, change.revision, &content);
-        (self.reports.get_mut(&change.report_id).unwrap()).content_revision = content_revision;
+        let report = self.reports.get_mut(&change.report_id).unwrap();
+        (report.content_revision, report.content_loss_count) = content_write;
         receipt
     }
 
@@ -257,7 +263,7 @@ impl Store {
             };
             if let Some(saved) = self.purged_reports.get_mut(report_id) {
                 let loss_count = saved.loss_count.max(purged.loss_count);
-                if purged.revision > saved.revision {
+                if purged.content_revision > saved.content_revision {
                     *saved = purged.clone();
                 }
                 saved.loss_count = loss_count;
@@ -285,6 +291,7 @@ impl Store {
                 earlier.content.level = report.content.level;
                 (report.content, report.content_revision) =
                     (earlier.content, earlier.content_revision);
+                report.content_loss_count = earlier.content_loss_count;
             }
         }
         (self.reports).retain(|report_id, _| !self.retracted_ids.contains(report_id));
@@ -313,6 +320,7 @@ impl Store {
             // The same content from another write is no loss.
             if let Some(own) = self.reports.get(report_id) {
                 report.content_revision = own.content_revision;
+                report.content_loss_count = own.content_loss_count;
             }
         }
         (&merged.reports, &merged.retracted_ids) != (&self.reports, &self.retracted_ids)

@@ -138,6 +138,10 @@ impl Machine {
         id
     }
 
+    pub(super) fn set_write_history(&mut self, history: u32) {
+        self.progress.write_history = history;
+    }
+
     pub(super) fn get_state(&self) -> Arc<State> {
         self.storage.machine.get_current().state
     }

@@ -22,6 +22,7 @@ mod purge;
 mod recent;
 mod reference;
 mod report_age;
+mod restore_sequences;
 mod restored_reports;
 mod service_floor;
 mod statistics;

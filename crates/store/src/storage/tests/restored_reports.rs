@@ -148,9 +148,10 @@ async fn tombstone_covers_the_purges_of_two_histories() {
         member.apply_operations([purges.clone(), reports.clone()].concat());
         let expected = PurgedRevision {
             report_id: "a".to_owned(),
-            revision: 5,
+            revision: 2,
             expires_at_ms: PAST_MS,
             history: 1,
+            content_history: 1,
         };
         assert_eq!(member.list_records()[0].purge, Some(expected));
         purges.reverse();
