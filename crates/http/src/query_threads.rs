@@ -269,6 +269,8 @@ mod tests {
         let mut stream = MovableStream::new(listener.accept().await.unwrap().0, Arc::default());
         threads.spawn_connection(Box::pin(async move {
             while stream.read_u8().await.is_ok() {
+                // A poll that began before a change of the rate can still read this byte. Only the next one moves.
+                tokio::task::yield_now().await;
                 stream.write_u8(THREAD_NUMBER.get() as u8).await.unwrap();
             }
         }));
