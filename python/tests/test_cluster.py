@@ -168,7 +168,7 @@ def test_an_invalid_identifier_can_be_skipped(cluster):
     skipped, queried = response.identifiers
     assert isinstance(skipped, SkippedIdentifier)
     assert (skipped.field, queried.verdict) == ("identifiers[0].value", "clear")
-    assert str(response) == "clear (4 of 4 members counted)"
+    assert str(response) == "clear (4 of 4 members counted; 1 of 2 identifiers not checked)"
 
 
 def test_the_async_client_finds_and_purges_reports(cluster):
