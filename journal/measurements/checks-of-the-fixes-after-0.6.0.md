@@ -72,3 +72,34 @@ The six histories had 229,915 requests, 820,853 more in floods, 593 faults, 54,9
 282 sums counted a covered member's expired report, and 77 unanswered IDs got 410 after an attested restart while a member's node was cut off. Both bugs are known.
 
 No tester has tried the fixes of the first two rows' finds. The histories did not cover 40 members, power loss, full disks, membership changes, scoring services, following backups or upgrades.
+
+## Overload, outages and access
+
+Three testers began on d14015a4, and one more tried each group of fixes. The machine had a load average of 100 to 480 on 32 cores, so no run says anything about the 200 ms.
+
+| tester, a model | finds | what held |
+|---|---|---|
+| overload | 3, all in admission | 38 overloads with 152 faults: no wrong sum or second answer in 540,293 final IDs and 166,986 retries |
+| recorded histories | 5: two second answers, two in restores, and a lost token | 176,614 requests and 567 faults, with added committees and two of five aggregators down. The checker noticed 30 of 30 corruptions. The loss of both complete disks during a snapshot transfer lost no report in 8 runs |
+| operator's tools and clients | 4; the worst made replicas diverge after the upgrade from 0.6.0 | 157 kills, power losses and full disks in backups, restores, rotations and snapshots; a scoring service with 200,000 identifiers |
+| fixes of access | 4, of which 2 were regressions | attestation in both orders; 1,159 refusals of a revoked token on old disks |
+| fixes of covers | 2, and a weakened test | 46 stops at `safe`; statistics through 30 rounds of faults |
+| fixes of restores and the audit log | 4, of which 1 was a regression | 44 restores after two losses against a model; nine changed archives |
+| fixes of membership and files | 3, of which 1 was a regression | 14 manifest changes under faults; a consortium founded by 0.6.0 |
+| fixes of the store | 3, of which 1 was a regression | 115 kills and pauses at the syncs of a recovery; two upgrades from 0.6.0 with equal replicas |
+| fixes of the committee, and second fixes of access | 1 | added committees and foundings under faults; token copies on old disks |
+
+**What it showed.** Random histories again found nothing, and reading the code did. Earlier upgrade tests had not compared replicas, so they missed that an old log entry had a new effect.
+The merge of restores and the reload of revocation lists each needed a second attempt, and both then became one rule.
+
+Leads that nobody has run:
+
+- `try_inherit_suspects` runs once, so it may miss a loss between the handovers of an added committee's acceptors.
+- A run of power cuts gave five second answers. The three that it printed are the known case of a member's only node that is restored with the aggregators; the other two were not examined.
+- A member whose three nodes returned on different old copies stayed behind, and `restore` failed. Its status says to empty the older directories, which the manual does not cover.
+- With `http.require_approval`, `backup --follow` exits with 403 if the store returns empty, since its approval is lost.
+- A power cut while the holders' syncs are stalled: the advice stays `safe` during such a stall.
+- Siblings of a flooded uplink node lost 30% of their queries for 2 s. A frozen window with retries once kept a collapse going for 3.6 s below the capacity.
+- An automatic reload keeps a cross-signed certificate that was removed on purpose, until SIGHUP.
+
+Reproductions that these fixes have outdated: `unapproved_restore_is_written` needs an `export` approval for its list of recent reports, six scripts that use `--add` need `--accept-exposure`, and `concurrent_imports_share_files` expects a former file name.

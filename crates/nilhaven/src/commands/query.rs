@@ -63,7 +63,7 @@ fn is_identifier_list(text: &str) -> bool {
     };
     let is_delimiter = |character: char| character.is_whitespace() || ",;|".contains(character);
     let (prefix, value) = text.split_at(index + 1);
-    value.starts_with(prefix)
+    (value.get(..prefix.len())).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
         || (value.split(is_delimiter).skip(1))
             .filter_map(|entry| entry.trim_start_matches(['"', '\'']).split_once(separator))
             .any(|(name, _)| name.to_ascii_lowercase().parse::<IdentifierType>().is_ok())

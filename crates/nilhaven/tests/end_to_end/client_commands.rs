@@ -218,6 +218,7 @@ fn a_device_argument_that_contains_another_identifier_is_rejected() {
             "device:d-1,email:payee@example.com",
             "device:d-1;Device:payee-2",
             "device:device:d-1",
+            "device:Device:d-1",
             "device=d-1|email=payee@example.com",
         ] {
             let cause = "identifier 1: the value contains another identifier";
