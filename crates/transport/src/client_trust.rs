@@ -1,15 +1,15 @@
 //! Which certificates of HTTP clients a node trusts.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use rustls::DistinguishedName;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, TrustAnchor, UnixTime};
 use webpki::{
-    CertRevocationList, EndEntityCert, Error, KeyUsage, OwnedCertRevocationList,
-    RevocationCheckDepth, RevocationOptionsBuilder, UnknownStatusPolicy, VerifiedPath,
+    CertRevocationList, EndEntityCert, Error, KeyUsage, RevocationCheckDepth,
+    RevocationOptionsBuilder, UnknownStatusPolicy, VerifiedPath,
 };
 
+use crate::revocation_list::RevocationList;
 use crate::tls::PROVIDER;
 
 /// The CAs of clients, and their revocation lists.
@@ -19,7 +19,7 @@ pub struct ClientTrust {
     /// The certificate of each anchor.
     anchor_certificates: Vec<CertificateDer<'static>>,
     /// If there is any, the issuer of each client's certificate must have one.
-    revocation_lists: Vec<Arc<CertRevocationList<'static>>>,
+    revocation_lists: Vec<Arc<RevocationList>>,
     /// The certificates that are no anchors, because they or their issuers are revoked.
     revoked_cas: Vec<CertificateDer<'static>>,
 }
@@ -49,7 +49,7 @@ impl ClientTrust {
                 .map_err(|cause| ClientTrustError::Certificate(number, cause))
         });
         let lists = (1..).zip(revocation_lists).map(|(number, der)| {
-            (OwnedCertRevocationList::from_der(der).map(|list| Arc::new(list.into())))
+            (RevocationList::parse(der, ca_certificates).map(Arc::new))
                 .map_err(|cause| ClientTrustError::RevocationList(number, cause))
         });
         let mut trust = Self {
@@ -63,15 +63,13 @@ impl ClientTrust {
         Ok(trust)
     }
 
-    /// Adds the lists of `previous` that none of `self` replaces, and returns their number. The n-th list
-    /// of an issuer replaces its previous n-th list, so files that are half written end no revocation.
+    /// Adds the lists of `previous` that none of `self` replaces, and returns their number. Only the same
+    /// list or a successor replaces one, so files that are half written end no revocation.
     pub fn inherit_revocations(&mut self, previous: &Self) -> usize {
-        let mut previous_counts = HashMap::<&[u8], usize>::new();
-        let inherited_lists = Vec::from_iter(previous.revocation_lists.iter().filter(|list| {
-            let count = previous_counts.entry(list.issuer()).or_default();
-            *count += 1;
-            *count > self.iter_lists(list.issuer()).count()
-        }));
+        let inherited_lists =
+            Vec::from_iter(previous.revocation_lists.iter().filter(|list| {
+                !(self.revocation_lists.iter()).any(|other| other.can_replace(list))
+            }));
         let inherited_count = inherited_lists.len();
         self.revocation_lists
             .extend(inherited_lists.into_iter().cloned());
@@ -202,7 +200,8 @@ impl ClientTrust {
     }
 
     fn iter_lists(&self, issuer: &[u8]) -> impl Iterator<Item = &CertRevocationList<'static>> {
-        (self.revocation_lists.iter().map(Arc::as_ref)).filter(move |list| list.issuer() == issuer)
+        (self.revocation_lists.iter().map(|list| &list.contents))
+            .filter(move |list| list.issuer() == issuer)
     }
 }
 

@@ -22,6 +22,7 @@ mod link_threads;
 mod node_key;
 mod pending_handshakes;
 mod poller;
+mod revocation_list;
 pub mod signatures;
 mod socket;
 mod tls;

@@ -2,8 +2,9 @@
 
 use nilhaven_transport::ClientTrust;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType,
-    IsCa, KeyIdMethod, KeyPair, RevokedCertParams, date_time_ymd,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer,
+    CrlDistributionPoint, CrlIssuingDistributionPoint, DnType, IsCa, KeyIdMethod, KeyPair,
+    RevokedCertParams, date_time_ymd,
 };
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use webpki::Error::{CertRevoked, UnknownRevocationStatus};
@@ -34,21 +35,25 @@ fn issue_leaf(issuer: &Authority, serial_number: u64) -> CertificateDer<'static>
 }
 
 fn create_list(issuer: &Authority, revoked: &[u64]) -> CertificateRevocationListDer<'static> {
+    let parameters = create_list_parameters(revoked.len() as u64 + 1, revoked);
+    parameters.signed_by(issuer).unwrap().into()
+}
+
+fn create_list_parameters(number: u64, revoked: &[u64]) -> CertificateRevocationListParams {
     let revoke = |&serial_number: &u64| RevokedCertParams {
         serial_number: serial_number.into(),
         revocation_time: date_time_ymd(2020, 1, 1),
         reason_code: None,
         invalidity_date: None,
     };
-    let parameters = CertificateRevocationListParams {
+    CertificateRevocationListParams {
         this_update: date_time_ymd(2020, 1, 1),
         next_update: date_time_ymd(2020, 1, 2),
-        crl_number: (revoked.len() as u64 + 1).into(),
+        crl_number: number.into(),
         issuing_distribution_point: None,
         revoked_certs: revoked.iter().map(revoke).collect(),
         key_identifier_method: KeyIdMethod::Sha256,
-    };
-    parameters.signed_by(issuer).unwrap().into()
+    }
 }
 
 fn find_fault(trust: &ClientTrust, chain: &[CertificateDer<'_>]) -> Option<webpki::Error> {
@@ -168,12 +173,41 @@ fn no_prefix_of_the_files_ends_an_inherited_revocation() {
 }
 
 #[test]
-fn replaced_list_is_not_inherited() {
-    let ca = create_authority("ca", 1, None);
-    let [previous, mut trust] = [7, 8].map(|serial_number| {
-        ClientTrust::new(&[ca.der().clone()], &[create_list(&ca, &[serial_number])]).unwrap()
-    });
-    assert_eq!(trust.inherit_revocations(&previous), 0);
-    assert_eq!(find_fault(&trust, &[issue_leaf(&ca, 7)]), None);
-    assert_eq!(find_fault(&trust, &[issue_leaf(&ca, 8)]), Some(CertRevoked));
+fn only_a_later_list_of_the_same_key_and_scope_ends_a_revocation() {
+    let root = create_authority("root", 1, None);
+    let [ca, other_key] = [2, 3].map(|serial| create_authority("ca", serial, Some(&root)));
+    let chain = |serial_number| [issue_leaf(&ca, serial_number), ca.der().clone()];
+    // The signature identifies the key of an anchor, and the key identifier that of any other CA.
+    for anchors in [vec![&ca, &other_key], vec![&root]] {
+        let anchors = Vec::from_iter(anchors.iter().map(|ca| ca.der().clone()));
+        let create_trust = |issuer: &Authority, parameters: CertificateRevocationListParams| {
+            ClientTrust::new(&anchors, &[parameters.signed_by(issuer).unwrap().into()]).unwrap()
+        };
+        let previous = create_trust(&ca, create_list_parameters(255, &[7]));
+        for (name, issuer, number, has_scope, is_replaced) in [
+            ("earlier", &ca, 254, false, false),
+            ("same number", &ca, 255, false, false),
+            ("other key", &other_key, 256, false, false),
+            ("other scope", &ca, 256, true, false),
+            ("later", &ca, 256, false, true),
+        ] {
+            let mut parameters = create_list_parameters(number, &[8]);
+            parameters.issuing_distribution_point =
+                has_scope.then(|| CrlIssuingDistributionPoint {
+                    distribution_point: CrlDistributionPoint {
+                        uris: vec!["http://ca.example/2.crl".into()],
+                    },
+                    scope: None,
+                });
+            let mut trust = create_trust(issuer, parameters);
+            let inherited_count = trust.inherit_revocations(&previous);
+            let expected = (!is_replaced).then_some(CertRevoked);
+            assert_eq!(find_fault(&trust, &chain(7)), expected, "{name}");
+            assert_eq!(find_fault(&trust, &chain(9)), None, "{name}");
+            assert_eq!(inherited_count, usize::from(!is_replaced), "{name}");
+            if is_replaced {
+                assert_eq!(find_fault(&trust, &chain(8)), Some(CertRevoked));
+            }
+        }
+    }
 }
