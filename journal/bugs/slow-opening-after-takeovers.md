@@ -30,7 +30,7 @@ Five aggregators and four members as processes, with the build before the fix. E
 | 50 MB and 950,000 queries, from 6,000 queries/s | none | 1.8, 1.8, 1.7, 1.9, 1.8 |
 
 With the fix, and more queries than the machine could serve, logs of 19 to 20 MB needed 7.8, 5.1, 6.8 and 8.6 s, and an empty disk 19 s. The nodes read only 4 to 8% more than their logs, so the time is elsewhere.
-An untested guess: the jobs of a recovering acceptor, and the pages of its sources, run on the threads with niceness 10, which a saturated machine delays at every round.
+Its sources [read their pages at a low priority](recovery-pages-wait-for-cores.md).
 
 After 99 s at 6,000 queries/s, two logs differed in at most 3 seconds, and 141 of 555,438 values. So the copying is small with an intact disk.
 

@@ -170,7 +170,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
             jobs.push_back(Job {
                 kind: JobKind::ReadPage,
                 item_count: 1,
-                is_bulk: true,
+                is_bulk: false,
                 run: Box::new(move |_| {
                     let mut outbox = Outbox::default();
                     let pages = page.read_and_send(&mut outbox).map(|()| Vec::new());
@@ -280,7 +280,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         Some(Job {
             kind: JobKind::Vote,
             item_count,
-            is_bulk: !self.state.is_voting,
+            is_bulk: false,
             run: Box::new(move |now| {
                 let mut outbox = Outbox::default();
                 let run_acceptor = || {
