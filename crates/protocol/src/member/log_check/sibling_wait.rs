@@ -5,8 +5,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::LogCheck;
+use super::used_timestamps::MAX_DRIFT_MS;
 use crate::log_history::{MAX_RESTARTS, RestartId};
 use crate::message::SiblingLog;
+use crate::query::MAX_FUTURE_MS;
 use crate::suspect_ids::Lookup;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::timestamp_set::TimestampSet;
@@ -160,7 +162,15 @@ impl LogCheck {
 
     /// Returns the states of the siblings that account for every node: one whose own wait has ended, or else all.
     fn find_confirmations(&self, committee: u8, wait: &SiblingWait) -> Option<Vec<SiblingLog>> {
-        let siblings = || self.list_logs_of_siblings(committee);
+        // A later end is from before a step back of the clocks. Here it would count as a lead, and never fall.
+        let max_end_ms = (self.own_ids)
+            .compute_id_range(self.own_ids.unix_ms, 0, MAX_FUTURE_MS)
+            .end
+            + MAX_DRIFT_MS;
+        let siblings = || {
+            (self.list_logs_of_siblings(committee))
+                .filter(|log| log.clock_dated_end_ms <= max_end_ms)
+        };
         if let Some(serving) = siblings().find(|log| wait.is_listed_in(&log.served_restarts)) {
             return Some(vec![serving.clone()]);
         }

@@ -697,6 +697,22 @@ fn check_of_a_sibling_brings_its_suspect_ids() {
 }
 
 #[test]
+fn check_of_a_sibling_counts_only_once_it_has_followed_a_step_back_of_the_clocks() {
+    let mut scenario = start_connected_sibling();
+    restart_without_markers(&mut scenario, NOW_S + 110);
+    let mut logs = scenario.check.list_sibling_logs(false);
+    logs[0].clock_dated_end_ms = (NOW_S + DAY_S) * 1000;
+    (scenario.check).handle_sibling_logs(0, logs.clone(), scenario.now);
+    scenario.run_clock(NOW_S + 111, 1);
+    assert_eq!(scenario.check_id(NOW_S + 100), Err(Rejection::Unavailable));
+    logs[0].clock_dated_end_ms = (NOW_S + 113) * 1000;
+    scenario.check.handle_sibling_logs(0, logs, scenario.now);
+    scenario.run_clock(NOW_S + 112, 2);
+    assert_eq!(scenario.check_id(NOW_S + 112), Err(Rejection::Expired));
+    assert_eq!(scenario.check_id(NOW_S + 113), Ok(()));
+}
+
+#[test]
 fn idle_aggregator_counts_again_only_once_a_record_without_that_mark_is_saved() {
     let mut scenario = Scenario::start();
     scenario.restart_gateway();
