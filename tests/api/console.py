@@ -28,10 +28,11 @@ def fill_report_id(form, report_id):
     form.get_by_label("Category").select_option("mule_account")
 
 
-def submit_until(form, expected_text):
+def submit_until(form, expected_text, before_attempt=lambda: None):
     """Repeats the submission, since a loaded machine may cause a refusal or a 503."""
 
     def submit_form():
+        before_attempt()
         form.locator(".primary").click()
         expect(form.locator(".result")).not_to_be_empty()
         expect(form.locator(".primary")).to_be_enabled()

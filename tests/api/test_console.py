@@ -26,6 +26,17 @@ def wait_until_covered(node):
     wait_until(is_covered)
 
 
+def wait_for_new_traffic_sample(node):
+    """Waits until a new query at `node` cannot share a 1 s sample with an earlier one."""
+
+    def get_uptime_s():
+        return node.send_request("GET", "/v1/status").json()["uptime_s"]
+
+    # The samples and `uptime_s` have different origins, so one increment is not enough.
+    end_s = get_uptime_s() + 2
+    wait_until(lambda: get_uptime_s() >= end_s)
+
+
 def test_console_needs_this_members_token(cluster, page):
     node = cluster.members[0][0]
     sign_in(page, node, token=cluster.members[1][0].token)
@@ -122,6 +133,8 @@ def test_dropped_lines_are_not_joined(cluster, page):
         }""",
         "d-17\nfp_8Kq2",
     )
+    # A drag uses coordinates, and any status poll can resize the elements above the form.
+    form.evaluate("form => Object.assign(form.style, { position: 'fixed', top: 0, zIndex: 1 })")
     source.drag_to(value_input)
     expect(value_input).to_have_value("")
     expect(form.locator(".error")).to_contain_text("several lines")
@@ -402,7 +415,8 @@ def test_member_sees_refusals_but_not_who_is_absent(cluster, page):
     sign_in(page, node)
     form = page.locator("#query-form")
     fill_identifier(form, "device", "d-17")
-    submit_until(form, "^clear")
+    # A sample with one refusal and one verdict is shown as "queries refused".
+    submit_until(form, "^clear", before_attempt=lambda: wait_for_new_traffic_sample(node))
     expect(page.locator("#readiness .success")).to_have_text("ready")
     with pause_nodes(cluster.members[2] + cluster.members[4] + cluster.members[5]):
         submit_until(form, "no verdict.*fewer than 4 members")
