@@ -41,15 +41,17 @@ OTHER_FORMS = {
 }
 
 
-def create_report(report_id, identifiers):
+def create_report(report_id, identifiers, confirmed_unix_s=None):
     """Every built-in scorer gives the report a level above 0."""
-    now = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
+    confirmed_at = datetime.datetime.fromtimestamp(
+        int(confirmed_unix_s or time.time()), datetime.UTC
+    )
     return {
         "report_id": report_id,
         "identifiers": identifiers,
         "category": "mule_account",
-        "confirmed_at": now.isoformat(),
-        "expires_at": (now + datetime.timedelta(days=400)).isoformat(),
+        "confirmed_at": confirmed_at.isoformat(),
+        "expires_at": (confirmed_at + datetime.timedelta(days=400)).isoformat(),
         "amount_minor": 500_000,
         "currency": "EUR",
     }

@@ -131,11 +131,14 @@ def check_device_forms(cluster, recording):
     wait_for_flags(gateway, list_devices(recording["other_forms"]), 0)
 
 
-def check_new_reports(cluster):
+def check_new_reports(cluster, recording):
     identifiers = list_devices(["reported-after-the-upgrade"])
+    # The nodes' wall clocks continue from the recording, so this process's time is in their future.
+    report = create_report("new", identifiers, recording["stopped_unix_s"] + DOWNTIME_S)
     for index in range(MEMBER_COUNT):
-        node, report = cluster.list_member_nodes(index)[0], create_report("new", identifiers)
-        assert node.send_request("POST", "/v1/reports", report).ok, node.name
+        node = cluster.list_member_nodes(index)[0]
+        response = node.send_request("POST", "/v1/reports", report)
+        assert response.ok, f"{node.name}: {response.text}"
     wait_for_flags(cluster.nodes["m01-0"], identifiers, MEMBER_COUNT)
 
 
@@ -227,7 +230,7 @@ def test_stored_data_opens_whole(release, tmp_path, clock_library):
         check_access(cluster, recording)
         check_retractions(cluster, recording)
         check_device_forms(cluster, recording)
-        check_new_reports(cluster)
+        check_new_reports(cluster, recording)
         if suspension:
             check_suspension(cluster, suspension)
             check_uphold(cluster, suspension)
