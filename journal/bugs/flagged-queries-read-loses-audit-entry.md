@@ -14,3 +14,6 @@ Only the actions of a restore, of an unverified read and on tokens pass without 
 **Cost.** A node that reaches no aggregators lists neither flagged queries nor incoming disputes. A write that is refused for an unverified history has no entry.
 
 **Test.** `old_disks_without_a_witness_record_no_search_and_no_write`.
+
+A purge at a node that has started without aggregators is now refused for its audit entry, before its time is checked. `leader_that_is_ahead_and_partitioned_neither_hides_nor_purges_a_report` expects that cause in its
+first partition, and still the unknown time in its second.

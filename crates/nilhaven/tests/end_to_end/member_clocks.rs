@@ -91,27 +91,28 @@ fn leader_that_is_ahead_and_partitioned_neither_hides_nor_purges_a_report() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     save_dated_report(&cluster, "expires-tomorrow", "expires_at", DAY);
     let purge = json!({"expired_before": Timestamp::now() + DAY * 2}).to_string();
-    let assert_report_survives_partition = || {
+    let assert_report_survives_partition = |expected_cause: &str| {
         std::thread::sleep(OBSERVATION_TIME);
         let state = get_unverified_report_state(&cluster, "expires-tomorrow");
         assert_eq!(state, "live");
         let response = cluster.send(NODE, "POST", "/v1/report-purges", &purge);
         assert!(
-            response.status == 503 && response.text.contains("the time is unknown"),
+            response.status == 503 && response.text.contains(expected_cause),
             "{response:?}"
         );
     };
     // The first partition includes the node's start, and the second begins while it runs.
     set_partition(&cluster, true);
     restart_with_clock_error(&cluster, NODE, DAY * 2);
-    assert_report_survives_partition();
+    // The purge's audit entry comes first, and needs a verified history.
+    assert_report_survives_partition("cannot rule out that its disks are empty or old");
     set_partition(&cluster, false);
     wait_for_score_sum(&cluster, "expires-tomorrow", 1);
     let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", &purge);
     assert_eq!(response.json["purged"], 0, "{response:?}");
     cluster.wait_for_coverage(NODE);
     set_partition(&cluster, true);
-    assert_report_survives_partition();
+    assert_report_survives_partition("the time is unknown");
 
     cluster.kill_member("m02");
     let verdict = cluster.wait_for_flags("m00-0", "expires-tomorrow", 5, 1);
