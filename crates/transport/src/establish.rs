@@ -117,7 +117,7 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
             };
             shared.runtime.clone().spawn(async move {
                 let handshake =
-                    complete_handshake(&shared, accept_session(&shared, hello, sequence));
+                    complete_handshake(&shared, accept_session(&shared, hello, address, sequence));
                 let result = slot.run_step(handshake).await;
                 drop(slot);
                 match result {
@@ -181,6 +181,7 @@ fn offers_protocol_family(shared: &Shared, accepted: &Accepted) -> bool {
 async fn accept_session(
     shared: &Shared,
     hello: ReceivedHello,
+    address: SocketAddr,
     sequence: u64,
 ) -> Result<Session, ConnectionError> {
     let mut config = shared.server_config.clone();
@@ -194,7 +195,7 @@ async fn accept_session(
     let peer = read_node_id(get_peer_certificate(stream.get_ref().1)?)?;
     shared.wait_until_healed(Some(peer)).await;
     if hello.has_other_version {
-        (shared.link_faults.lock()).record_wrong_protocol(peer, shared.protocol);
+        (shared.link_faults.lock()).record_wrong_protocol(peer, address.ip(), shared.protocol);
     }
     check_protocol(shared, stream.get_ref().1)?;
     let preamble = [
@@ -263,7 +264,7 @@ pub(crate) async fn dial_repeatedly(
             }
             Err(error) if error.is_rejection() => {
                 if let ConnectionError::WrongProtocol(protocol) = error {
-                    (shared.link_faults.lock()).record_wrong_protocol(peer, protocol);
+                    (shared.link_faults.lock()).record_wrong_protocol(peer, &address, protocol);
                 }
                 delay = REDIAL_DELAY_AFTER_REJECTION;
                 if record_dial_error(&shared, peer, &error) {

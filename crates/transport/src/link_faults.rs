@@ -1,5 +1,7 @@
 //! Connection events that show a misconfigured peer if they keep recurring.
 
+use std::fmt::Display;
+
 use nilhaven_manifest::NodeId;
 
 /// The latest event of each kind, described for an operator. A single one also follows a restart.
@@ -12,9 +14,14 @@ pub struct LinkFaults {
 }
 
 impl LinkFaults {
-    pub(crate) fn record_wrong_protocol(&mut self, peer: NodeId, protocol: &str) {
+    pub(crate) fn record_wrong_protocol(
+        &mut self,
+        peer: NodeId,
+        address: impl Display,
+        protocol: &str,
+    ) {
         self.wrong_protocol = Some(format!(
-            "wrong protocol version: {peer} does not support {protocol}; run the same release on every node"
+            "wrong protocol version: a node at {address} ({peer}) does not support {protocol}; run the same release on every node"
         ));
     }
 

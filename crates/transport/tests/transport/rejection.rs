@@ -182,7 +182,9 @@ async fn only_an_authenticated_peer_raises_the_fault_of_a_wrong_version() {
             .await;
     }
     let detail = fixture.server.endpoint.take_link_faults().wrong_protocol;
-    assert!(detail.unwrap().contains(&MEMBER.to_string()));
+    let detail = detail.unwrap();
+    assert!(detail.contains(&MEMBER.to_string()), "{detail}");
+    assert!(detail.contains("a node at 127."), "{detail}");
 }
 
 #[tokio::test]
