@@ -32,7 +32,7 @@ A disk adds 2 to 4 cores of kernel time, while a probe's syncs stayed under 15 m
 
 **Tests.** `refusals_end_soon_after_a_short_loss_of_capacity`, which failed without the fix, and `a_starting_thread_and_its_children_are_idle_only_for_a_while`, which checks only the mechanism.
 
-**Cost.** A start on a machine without idle cores takes about 0.1 s longer. A lasting loss of capacity collapses up to twice more. Nodes in separate control groups gain nothing from the first change.
+**Cost.** A start on a machine without idle cores takes about 0.15 s longer, and at most 1.2 s ([later runs](../measurements/faults-against-0.6.0.md)). A lasting loss of capacity collapses up to twice more. Nodes in separate control groups gain nothing from the first change.
 
 ## Result
 

@@ -67,3 +67,17 @@ are those of 22 hours at peak. Megabytes for three nodes, one run each:
 
 With the defaults a node grew by 270 B per report, or 0.8 kB/s at peak, as in the soak. That stopped at 216,000 reports, 40 MB above a node with the small cache.
 What remains is about 50 B per report, each with a new identifier. Half of that is the index; the other half was not traced.
+
+## The two-hour soak
+
+A release build of d14015a4 ran `soak.toml` for 7,200 s, cut to 7 members and 3 aggregators at the peak's rates for each member: 2,100 queries/s, 21 reports/s and 3.5 million identifiers. One member was down.
+The machine was saturated by other work, so only 88% of the 15 million queries got a verdict. There was no wrong answer. Megabytes for one node, as the mean of 18 and of 3:
+
+| minute | 1 | 14 | 29 | 44 | 59 | 74 | 89 | 104 | 119 |
+|---|---|---|---|---|---|---|---|---|---|
+| member: memory | 137 | 210 | 237 | 250 | 261 | 264 | 270 | 275 | 276 |
+| member: disk | 84 | 93 | 103 | 115 | 124 | 135 | 134 | 145 | 154 |
+| aggregator: memory | 126 | 174 | 196 | 188 | 186 | 197 | 202 | 197 | 198 |
+
+**A member node's growth slows from 1.8 MB a minute in the second quarter of an hour to 0.2 in the last half hour.** That fits the bounded caches: the block cache of 32 MiB, query traces of 10 MiB and flagged queries of 8 MiB.
+The run does not separate them, and does not show that the growth ends. Its disk grew by 0.6 MB a minute, which was not examined.

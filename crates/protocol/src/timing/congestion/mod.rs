@@ -208,9 +208,14 @@ impl CongestionController {
         let wait = self.input_waits[1].min(self.input_waits[2]);
         let thread_margin = (3 * wait).saturating_sub(MIN_MARGIN);
         // Until a window has it under control, a flood can make the very next step long.
-        let is_flood = self.admissions.per_second > SURGE_FACTOR * self.get_usual_rate()
-            && (self.get_window().is_none()
-                || self.lasting_timeout_fraction > COLLAPSE_TIMEOUT_FRACTION);
+        let is_flood = match self.get_window() {
+            // The measured rate lags, so the first sign of a surge must suffice.
+            None => self.is_surge(),
+            Some(_) => {
+                self.admissions.per_second > SURGE_FACTOR * self.get_usual_rate()
+                    && self.lasting_timeout_fraction > COLLAPSE_TIMEOUT_FRACTION
+            }
+        };
         let min_margin = 2 * MIN_MARGIN * Micros::from(is_flood);
         (self.timeout_margin).max(thread_margin.clamp(min_margin, STALL_TIMEOUT))
     }
