@@ -88,6 +88,7 @@ Three testers began on d14015a4, and one more tried each group of fixes. The mac
 | fixes of membership and files | 3, of which 1 was a regression | 14 manifest changes under faults; a consortium founded by 0.6.0 |
 | fixes of the store | 3, of which 1 was a regression | 115 kills and pauses at the syncs of a recovery; two upgrades from 0.6.0 with equal replicas |
 | fixes of the committee, and second fixes of access | 1 | added committees and foundings under faults; token copies on old disks |
+| second fixes of covers, restores and files; recorded histories on 60e7e53d | 3: two spellings of input, and a failed restore on differing old copies | 101,845 requests and 216 faults without a lost write, wrong sum or second answer. One of the four histories ended in that failed restore, and one in a harness error, with 310 unexplained refusals |
 
 **What it showed.** Random histories again found nothing, and reading the code did. Earlier upgrade tests had not compared replicas, so they missed that an old log entry had a new effect.
 The merge of restores and the reload of revocation lists each needed a second attempt, and both then became one rule.

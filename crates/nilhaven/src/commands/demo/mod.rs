@@ -115,12 +115,7 @@ async fn run_steps(cluster: &LocalCluster) -> anyhow::Result<()> {
     .await?;
 
     println!("\n4. What each party saw of the second query, from the captured, decrypted frames");
-    views::print_views(
-        &file,
-        &file.members[QUERIER].nodes[0],
-        response.get_query_id(),
-    )
-    .await?;
+    views::print_views(&file, &querier.nodes, response.get_query_id()).await?;
 
     let first_sums = get_verdict(&response).map(|verdict| &verdict.identifiers);
     let has_same_sums = |response: &QueryResponse| {

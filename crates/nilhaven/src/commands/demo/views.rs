@@ -49,12 +49,27 @@ fn get_organization_name(file: &ClusterFile, node_id: NodeId) -> &str {
     }
 }
 
+/// Returns the one of `nodes` that submitted the query. A slow node passes its queries to a sibling.
+fn find_gateway(nodes: &[NodeInfo], query_id: Uuid) -> anyhow::Result<&NodeInfo> {
+    let is_submission = |(_, message): &(NodeId, Message)| match message {
+        Message::Member(MemberMessage::Submit(submit)) => submit.query_id.0 == *query_id.as_bytes(),
+        _ => false,
+    };
+    for node in nodes {
+        if (read_messages(node, Direction::Sent)?.iter()).any(is_submission) {
+            return Ok(node);
+        }
+    }
+    anyhow::bail!("no captured frame submits query {query_id}")
+}
+
 /// Prints the view of the aggregators, a responder and the querier for one answered query.
 pub async fn print_views(
     file: &ClusterFile,
-    gateway: &NodeInfo,
+    querier_nodes: &[NodeInfo],
     query_id: Uuid,
 ) -> anyhow::Result<()> {
+    let gateway = find_gateway(querier_nodes, query_id)?;
     println!("   Aggregators see who asks, but only random-looking values:");
     print_blinded_identifier(file, gateway)?;
 

@@ -59,6 +59,8 @@ const HIDDEN_QUEUE_TIMEOUT_FRACTION: f64 = 0.8;
 const HIDDEN_QUEUE_LOAD: f64 = 2.0;
 /// The part of that load which remains without slow queries. They show late, so the window must grow slowly.
 const MIN_HIDDEN_QUEUE_HARM: f64 = 0.25;
+/// The multiple of the usual rate that counts as a flood before a window binds. The measured rate still lags then.
+const EARLY_FLOOD_FACTOR: f64 = 1.25;
 /// The fraction of forwarded queries that an overloaded uplink node refuses.
 const UPLINK_REFUSAL_FRACTION: f64 = 0.02;
 /// The load in that state: the window exists and does not grow, but that node's does the limiting.
@@ -208,9 +210,9 @@ impl CongestionController {
         let wait = self.input_waits[1].min(self.input_waits[2]);
         let thread_margin = (3 * wait).saturating_sub(MIN_MARGIN);
         // Until a window has it under control, a flood can make the very next step long.
+        let rate_ratio = self.admissions.per_second / self.get_usual_rate();
         let is_flood = match self.get_window() {
-            // The measured rate lags, so the first sign of a surge must suffice.
-            None => self.is_surge(),
+            None => rate_ratio > EARLY_FLOOD_FACTOR,
             Some(_) => {
                 self.admissions.per_second > SURGE_FACTOR * self.get_usual_rate()
                     && self.lasting_timeout_fraction > COLLAPSE_TIMEOUT_FRACTION
