@@ -165,12 +165,10 @@ fn a_high_load_does_not_congest_the_network() {
 
 /// The mean of many seeds is about 0.995, because a few of them lose up to an eighth of their queries.
 #[test]
-#[should_panic(expected = "expected a verdict fraction of 0.995 and a recall of 0.993")]
-fn known_issue_a_high_load_misses_its_regression_limit_on_many_seeds() {
+fn a_high_load_meets_its_regression_limit_on_many_seeds() {
     check_service(&NEAR_CAPACITY_MANY_SEEDS, 0.995, 0.993);
 }
 
-/// While the limit above is missed, this still enforces its recall, and detects a collapse.
 #[test]
 fn a_high_load_does_not_collapse() {
     let summary = &*NEAR_CAPACITY_MANY_SEEDS;

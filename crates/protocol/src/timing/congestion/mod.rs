@@ -59,8 +59,8 @@ const HIDDEN_QUEUE_TIMEOUT_FRACTION: f64 = 0.8;
 const HIDDEN_QUEUE_LOAD: f64 = 2.0;
 /// The part of that load which remains without slow queries. They show late, so the window must grow slowly.
 const MIN_HIDDEN_QUEUE_HARM: f64 = 0.25;
-/// The multiple of the usual rate that counts as a flood before a window binds. The measured rate still lags then.
-const EARLY_FLOOD_FACTOR: f64 = 1.25;
+/// How much earlier queries end in a flood that no window limits yet, whose steps are the longest.
+const UNLIMITED_FLOOD_MARGIN: Micros = 19 * MILLISECOND;
 /// The fraction of forwarded queries that an overloaded uplink node refuses.
 const UPLINK_REFUSAL_FRACTION: f64 = 0.02;
 /// The load in that state: the window exists and does not grow, but that node's does the limiting.
@@ -210,15 +210,14 @@ impl CongestionController {
         let wait = self.input_waits[1].min(self.input_waits[2]);
         let thread_margin = (3 * wait).saturating_sub(MIN_MARGIN);
         // Until a window has it under control, a flood can make the very next step long.
-        let rate_ratio = self.admissions.per_second / self.get_usual_rate();
-        let is_flood = match self.get_window() {
-            None => rate_ratio > EARLY_FLOOD_FACTOR,
-            Some(_) => {
-                self.admissions.per_second > SURGE_FACTOR * self.get_usual_rate()
-                    && self.lasting_timeout_fraction > COLLAPSE_TIMEOUT_FRACTION
-            }
+        let is_flood = self.admissions.per_second > SURGE_FACTOR * self.get_usual_rate()
+            && (self.get_window().is_none()
+                || self.lasting_timeout_fraction > COLLAPSE_TIMEOUT_FRACTION);
+        let min_margin = match (is_flood, self.get_window()) {
+            (false, _) => 0,
+            (true, None) => UNLIMITED_FLOOD_MARGIN,
+            (true, Some(_)) => 2 * MIN_MARGIN,
         };
-        let min_margin = 2 * MIN_MARGIN * Micros::from(is_flood);
         (self.timeout_margin).max(thread_margin.clamp(min_margin, STALL_TIMEOUT))
     }
 
