@@ -5,7 +5,7 @@
 
   <groupId>nilhaven</groupId>
   <artifactId>nilhaven-client</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>Client for the HTTP API of Nilhaven member nodes</description>
   <licenses>
     <license>
