@@ -14,5 +14,5 @@
 **Second fix.** A *lower* bound cannot misjudge an ordinary link. Hop 3, the prepare's round trip to a quorum and the opening take that long even with cached tokens and members that answer at once. A coordinator
 for which they exceed the deadline now ranks below those that reach fewer members. No estimate had included the prepare.
 
-**Tests.** `a_coordinator_that_reaches_more_members_is_preferred_unless_its_ballot_outlasts_the_deadline`, and `near_coordinator_misses_deadline.py`, which now requires 99% of the verdicts.
-It got 246 of 252 without the second fix, and all of 255 and 261 in two runs with it.
+**Tests.** `a_coordinator_that_reaches_more_members_is_preferred_unless_its_ballot_outlasts_the_deadline`, and a script that required 99% of the verdicts.
+It got 246 of 252 without the second fix, and all of 255 and 261 in two runs with it. [A test in virtual time](routing-test-ran-on-real-time.md) has replaced it.

@@ -36,7 +36,6 @@ def expect_failure(name, is_race=False):
 
 REPRODUCTIONS = [
     # The longest scripts start first.
-    pytest.param("near_coordinator_misses_deadline"),  # Fixed, so its promise must hold.
     expect_failure("expired_report_of_covered_member"),
     expect_failure("rolling_restart_omits_members", is_race=True),
     expect_failure("founding_with_clocks_ahead"),

@@ -8,7 +8,7 @@ use nilhaven_crypto::oprf::{CombinedKey, KeyShare};
 use nilhaven_crypto::sharing::FlagKeys;
 use nilhaven_manifest::testing::generate_consortium;
 use nilhaven_manifest::{
-    AggregatorSecrets, Manifest, MemberId, MemberSecrets, NamedHolders, RoutingEntry, SecretKeys,
+    AggregatorSecrets, Manifest, MemberId, MemberSecrets, RoutingEntry, SecretKeys,
 };
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_publishing::Topology;
@@ -74,19 +74,6 @@ impl Fixture {
     /// Like [`Self::load`] without `authenticates_sums`, as in a consortium founded before release 0.5.0.
     pub fn load_unauthenticated(scenario: Scenario) -> Arc<Self> {
         Self::load_cached(scenario, false)
-    }
-
-    /// Like [`Self::load`], but `member` has no holders. The result is not cached.
-    pub(crate) fn generate_with_uncovered_member(
-        scenario: Scenario,
-        member: MemberId,
-    ) -> Arc<Self> {
-        Self::generate_with_manifests(scenario, |manifests| {
-            for manifest in manifests {
-                let entry = &mut manifest.members[usize::from(member.0)];
-                entry.declaration.holders = Some(NamedHolders::default());
-            }
-        })
     }
 
     /// Like [`Self::load`], but applies `edit_manifests` to all versions. The result is not cached.

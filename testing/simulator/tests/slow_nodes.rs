@@ -331,6 +331,40 @@ fn gateways_avoid_coordinators_whose_near_members_form_no_cohorts() {
     );
 }
 
+/// Only aggregator 0 reaches member 5 in time, but its ballots outlast the deadline.
+#[test]
+fn a_near_coordinator_that_reaches_more_members_is_avoided_if_its_peers_are_too_far() {
+    const FAULT: [(SlowLinks, Micros); 3] = [
+        (SlowLinks::All, 20 * MILLISECOND),
+        (SlowLinks::AggregatorToPeers, 300 * MILLISECOND),
+        (
+            SlowLinks::MembersByAggregator([0, 1 << 5, 1 << 5, 0, 0]),
+            170 * MILLISECOND,
+        ),
+    ];
+    let mut load = Load {
+        member_count: 6,
+        min_responders: Some(4),
+        nodes_per_member: 1,
+        aggregator_count: 3,
+        has_one_gateway: true,
+        failure: Failure::DelayLinkSets(&FAULT),
+        ..create_load([0, 1]).with_rate(10.0)
+    };
+    // It includes two of the longest intervals between trials at a failing coordinator.
+    load.measured.duration = 40 * SECOND;
+    for result in run_seeds(&load, 0..SEED_COUNT).unwrap() {
+        let queries = (result.queries.iter())
+            .filter(|query| query.started_at >= result.failed_at + DETECTION_TIME);
+        let query_count = queries.clone().count();
+        let lost_count = queries.filter(|query| query.is_lost()).count();
+        assert!(
+            query_count > 300 && lost_count == 0,
+            "{lost_count} of {query_count} queries have no verdict"
+        );
+    }
+}
+
 #[test]
 fn an_aggregator_with_a_slow_disk_is_outvoted() {
     check_fault(Queriers::All, |load, delay| {

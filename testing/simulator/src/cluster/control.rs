@@ -174,6 +174,7 @@ impl Cluster {
     }
 
     /// Adds `delay` to the round trip of each link for which `is_slow` holds in either order of its two nodes.
+    /// It replaces that link's earlier delay.
     pub(crate) fn delay_round_trips(
         &mut self,
         delay: Micros,
@@ -184,7 +185,7 @@ impl Cluster {
             first != second && (is_slow(first, second) || is_slow(second, first))
         });
         if let Some(model) = &mut self.network.link_model {
-            model.slow_links = links.map(|link| (link.into(), delay)).collect();
+            (model.slow_links).extend(links.map(|link| (link.into(), delay)));
         }
     }
 

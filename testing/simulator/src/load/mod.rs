@@ -7,7 +7,7 @@ mod summary;
 
 use std::collections::BTreeMap;
 
-use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_manifest::{Manifest, MemberId, NamedHolders, NodeId};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::ScoringInjection;
@@ -43,6 +43,8 @@ pub enum Failure {
     DelayLinks(Micros),
     /// The round trip of these links grows by this much.
     DelayRoundTrips(SlowLinks, Micros),
+    /// The same for several sets. A link gets the delay of the last set that has it.
+    DelayLinkSets(&'static [(SlowLinks, Micros)]),
     /// Every sync of aggregator 0 takes this much longer.
     SlowDisk(Micros),
 }
@@ -50,6 +52,8 @@ pub enum Failure {
 /// A set of links of member 0 or of aggregator 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlowLinks {
+    /// Every link between two organizations.
+    All,
     /// Between every node of the member and the aggregators.
     Member,
     /// Between the member's node 0 and the aggregators.
@@ -82,6 +86,7 @@ impl SlowLinks {
         let is_aggregator = matches!(first, NodeId::Aggregator { aggregator: 0, .. });
         let is_to_aggregator = matches!(second, NodeId::Aggregator { .. });
         match self {
+            Self::All => is_to_aggregator,
             Self::Member => is_member && is_to_aggregator,
             Self::UplinkNode => is_uplink && is_to_aggregator,
             Self::Siblings => is_uplink && !is_to_aggregator,
@@ -142,11 +147,13 @@ pub struct Phase {
     pub duration: Micros,
 }
 
-/// A consortium with k half of its members, and its traffic.
+/// A consortium and its traffic.
 #[derive(Clone, Debug)]
 pub struct Load {
     /// The number of members.
     pub member_count: u16,
+    /// k, unless it is half of the members.
+    pub min_responders: Option<u16>,
     /// The number of nodes of each member.
     pub nodes_per_member: u8,
     /// The number of aggregators. [`RoundTrips::Sites`] has room for five.
@@ -200,6 +207,7 @@ impl Default for Load {
         };
         Self {
             member_count: 40,
+            min_responders: None,
             nodes_per_member: LOAD_NODES_PER_MEMBER,
             aggregator_count: 5,
             absent_member_count: 0,
@@ -255,6 +263,15 @@ impl Load {
         }];
         self.measured.rate = rate;
         self
+    }
+
+    /// Applies `min_responders` and `uncovered_member` to `manifest`.
+    fn edit_manifest(&self, manifest: &mut Manifest) {
+        manifest.min_responders = self.min_responders.unwrap_or(manifest.min_responders);
+        if let Some(member) = self.uncovered_member {
+            let entry = &mut manifest.members[usize::from(member.0)];
+            entry.declaration.holders = Some(NamedHolders::default());
+        }
     }
 
     fn is_slow(&self, member: MemberId) -> bool {

@@ -88,9 +88,11 @@ impl<'a> Run<'a> {
         let mut rng = SimulationRng::seed_from_u64(seed);
         let mut seeded_load = load.clone();
         seeded_load.delays.scoring.seed = seed;
-        let fixture = match load.uncovered_member {
-            Some(member) => Fixture::generate_with_uncovered_member(scenario, member),
-            None => Fixture::load(scenario),
+        let fixture = match (load.uncovered_member, load.min_responders) {
+            (None, None) => Fixture::load(scenario),
+            _ => Fixture::generate_with_manifests(scenario, |manifests| {
+                (manifests.iter_mut()).for_each(|manifest| load.edit_manifest(manifest));
+            }),
         };
         let mut cluster = Cluster::start(fixture, rng.random(), Some(seeded_load));
         let mut aggregators = cluster.list_nodes();
@@ -187,6 +189,13 @@ impl<'a> Run<'a> {
             Failure::DelayLinks(delay) => self.cluster.delay_links(delay),
             Failure::DelayRoundTrips(links, delay) => (self.cluster)
                 .delay_round_trips(delay, |first, second| links.contains_link(first, second)),
+            Failure::DelayLinkSets(sets) => {
+                for &(links, delay) in sets {
+                    (self.cluster).delay_round_trips(delay, |first, second| {
+                        links.contains_link(first, second)
+                    });
+                }
+            }
             Failure::SlowDisk(delay) => {
                 let node = NodeId::Aggregator {
                     aggregator: 0,

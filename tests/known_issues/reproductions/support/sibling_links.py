@@ -4,13 +4,22 @@ import contextlib
 import queue
 import re
 import socket
+import threading
 import time
 
 from .consortium import wait_until
-from .link_proxy import shut_down_socket, start_thread
 
 # This delay exceeds the duration of any script.
 PARTITION_DELAY_S = 3600
+
+
+def start_thread(function, *arguments):
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+def shut_down_socket(connection):
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)
 
 
 class SiblingLinks:
