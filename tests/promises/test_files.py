@@ -7,7 +7,7 @@ import pytest
 from promise_check.cluster import SCORER_TABLE, Cluster, Node, configure_scorers
 from promise_check.heartbeats import load_downtimes
 from promise_check.history import RECORD_TYPES, load_history, save_history
-from promise_check.scan import compute_marker, scan_node
+from promise_check.scan import compute_marker, scan_files
 
 OWN_SUBJECT = f"pc012abc-m00-{compute_marker(0)}-1"
 
@@ -69,4 +69,4 @@ def test_scan_expects_no_identifier_on_disk(tmp_path, data, log, message_count):
         path.parent.mkdir()
         if text is not None:
             path.write_text(text)
-    assert len(scan_node(cluster, node)) == message_count
+    assert len(scan_files(cluster, node)) == message_count

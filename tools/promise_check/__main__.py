@@ -48,7 +48,18 @@ def parse_options() -> argparse.Namespace:
     check.add_argument("--heartbeats", type=Path, nargs="+", default=[], help="the hosts' logs")
     for command in (scan, heartbeat):
         command.add_argument("--host", required=True)
-    return parser.parse_args()
+    for command in (local, scan):
+        command.add_argument("--decryptor", type=Path, help="the example program decrypt_store")
+    options = parser.parse_args()
+    if options.command in ("local", "scan"):
+        directory = Path(options.binary).parent if "binary" in options else Path("target/release")
+        options.decryptor = (options.decryptor or directory / "examples/decrypt_store").resolve()
+        if not options.decryptor.is_file():
+            parser.error(
+                f"{options.decryptor} is missing: run `cargo build --release -p nilhaven "
+                "--example decrypt_store`, or pass --decryptor"
+            )
+    return options
 
 
 def add_faults(history: History, path: Path) -> None:
@@ -82,7 +93,9 @@ def main() -> int:
             sys.exit(f"{options.dir} has no node on the host {options.host}")
         if options.command == "heartbeat":
             write_heartbeats(options.log, [node.name for node in nodes])
-        messages = [message for node in nodes for message in scan_node(cluster, node)]
+        messages = [
+            message for node in nodes for message in scan_node(cluster, node, options.decryptor)
+        ]
         print(*messages, f"nodes: {len(nodes)}, violations: {len(messages)}", sep="\n")
         return int(bool(messages))
     if options.command == "check":

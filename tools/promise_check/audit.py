@@ -143,7 +143,7 @@ async def fetch_decisions(recorder: Recorder, query_ids: set[str]) -> None:
 
 
 async def compact_store(recorder: Recorder, nodes: list[Node]) -> None:
-    """Has one member's `nodes` rewrite their files, so that the scan reads compacted ones."""
+    """Has one member's `nodes` remove retracted reports from their files, for the scan."""
     client = recorder.client
     response = await client.send_request(nodes[0], "POST", "/v1/compactions", {})
     if response.status != 202:

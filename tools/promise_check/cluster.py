@@ -36,18 +36,25 @@ class Cluster:
     def get_log_path(self, node: Node) -> Path:
         return self.directory / "logs" / f"{node.name}.log"
 
+    def get_keys_directory(self, node: Node) -> Path:
+        return self.directory / "nodes" / node.name / "keys"
+
 
 def load_cluster(directory: Path) -> Cluster:
     """Reads the cluster in `directory`, which may be a copy at another path."""
 
     def parse_node(entry: dict[str, Any], member: int | None, api_token: str) -> Node:
+        data_directory, original_directory = Path(entry["data_dir"]), Path(entry["config"]).parent
+        # Only a data directory inside the node's directory moves with a copy.
+        if data_directory.parent == original_directory:
+            data_directory = directory / "nodes" / entry["name"] / data_directory.name
         return Node(
             name=entry["name"],
             member=member,
             host=entry["host"],
             url=entry["url"],
             api_token=api_token,
-            data_directory=Path(entry["data_dir"]),
+            data_directory=data_directory,
             command=tuple(entry["command"]),
         )
 

@@ -93,6 +93,6 @@ async def run_local(options: argparse.Namespace) -> History:
     finally:
         await processes.kill_all_nodes()
     for node in cluster.list_nodes():
-        for message in scan_node(cluster, node):
+        for message in scan_node(cluster, node, options.decryptor):
             recorder.record_failure("P3", message)
     return replace(recorder.history, downtimes=processes.downtimes)

@@ -29,7 +29,7 @@ from .outcomes import Outcomes
 from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
 from .recorder import Recorder
 from .report_model import SAVED_OUTCOMES, VISIBILITY_S
-from .scan import compute_marker
+from .scan import ERASED_MARKER, compute_marker
 
 MAX_QUERY_IDENTIFIERS = 8
 RETRY_DELAY_S = 1.0
@@ -89,8 +89,8 @@ class Workload:
     def _create_name(self, kind: str) -> str:
         return f"{self._setup.run_id}-{kind}-{next(self._serial_numbers)}"
 
-    def _create_subject(self, member: int) -> str:
-        self.subjects.append(self._create_name(f"m{member:02}-{compute_marker(member)}"))
+    def _create_subject(self, member: int, suffix: str = "") -> str:
+        self.subjects.append(self._create_name(f"m{member:02}-{compute_marker(member)}{suffix}"))
         return self.subjects[-1]
 
     def _spawn_task(self, coroutine: Coroutine[Any, Any, Any]) -> None:
@@ -143,7 +143,7 @@ class Workload:
         recorder, report_id = self._recorder, self._create_name("r")
         # `kept` is a suspect of every revision, and `erased` only until the first amendment.
         kept, moved = self._create_subject(member), self._create_subject(member)
-        erased = self._create_subject(member)
+        erased = self._create_subject(member, ERASED_MARKER)
         operations: list[Operation] = []
 
         async def write_content(send: Callable[..., Any], content: Content) -> Exchange | None:
@@ -276,7 +276,8 @@ class Workload:
             await self._run_save_case(member, case)
 
     async def _run_save_case(self, member: int, case: str) -> None:
-        subject, report_id = self._create_subject(member), self._create_name("r")
+        suffix = ERASED_MARKER if case in ("retract", "overtake") else ""
+        subject, report_id = self._create_subject(member, suffix), self._create_name("r")
         save = partial(self._save_report, member, report_id, subject)
         retract = partial(self._retract_report, member, report_id, subject)
         if case == "race":

@@ -1,15 +1,15 @@
 //! Searches the files of a stopped member node, with its keys and without the store's code.
 
 use std::fs;
-use std::path::Path;
 
 use nilhaven_cluster::NodeInfo;
 use nilhaven_config::{FINGERPRINT_KEY_FILE, read_storage_keys};
-use nilhaven_crypto::storage::{Cipher, DataKeyId, KeyPurpose, StorageKeys};
+use nilhaven_crypto::storage::StorageKeys;
 use nilhaven_identifier::{IdentifierType, normalize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::list_files;
+use crate::store_decryption::decrypt_values;
 
 /// The forms in which a node's files have an identifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,30 +31,6 @@ impl Traces {
         encrypted: true,
         search_hash: true,
     };
-}
-
-fn decrypt_values(database_path: &Path, keys: &StorageKeys) -> Vec<Vec<u8>> {
-    let key_id: DataKeyId =
-        postcard::from_bytes(&fs::read(database_path.join("KEY-ID")).unwrap()).unwrap();
-    let cipher = Cipher::new(&keys.derive_data_key(KeyPurpose::Database, &key_id).unwrap());
-    let (database, mut values) = (
-        fjall::Database::builder(database_path).open().unwrap(),
-        Vec::new(),
-    );
-    for name in database.list_keyspace_names() {
-        // The rows from the key 255 number the write batches, and are not encrypted.
-        for row in database
-            .keyspace(&name, Default::default)
-            .unwrap()
-            .range(..[u8::MAX])
-        {
-            let (key, value) = row.into_inner().unwrap();
-            let nonce = xxh3_128(&key).to_le_bytes()[..12].try_into().unwrap();
-            values
-                .extend((!value.is_empty()).then(|| cipher.decrypt(&nonce, &key, &value).unwrap()));
-        }
-    }
-    values
 }
 
 fn read_node_keys(node: &NodeInfo) -> StorageKeys {

@@ -41,6 +41,7 @@ mod stalled_output;
 mod statistics;
 mod status;
 mod storage_keys;
+mod store_decryption;
 mod store_growth;
 mod token_expiry;
 mod token_secret;
