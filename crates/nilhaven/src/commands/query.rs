@@ -44,7 +44,7 @@ pub fn parse_identifiers(
         // A device is free text, so a node would accept the list as one ID.
         ensure!(
             identifier.identifier_type != IdentifierType::Device || !is_identifier_list(text),
-            "identifier {}: the value contains another identifier; pass each TYPE:VALUE as a separate argument",
+            "identifier {}: the value contains another identifier; pass each TYPE:VALUE as a separate argument, or write one device ID after the other separator, as in device=ip:d-1",
             index + 1
         );
         if identifier.identifier_type == IdentifierType::Phone {
@@ -55,18 +55,16 @@ pub fn parse_identifiers(
     Ok(identifiers)
 }
 
-/// Whether `text` has a second `TYPE:VALUE` after a list delimiter, or repeats its type. Both must have the
+/// Whether `text` has a second `TYPE:VALUE` at the start of its value or after a list delimiter. Both must have the
 /// same separator, `:` or `=`, so that `device:os=ios;ip=a` is one device.
 fn is_identifier_list(text: &str) -> bool {
     let Some((index, separator)) = text.match_indices([':', '=']).next() else {
         return false;
     };
     let is_delimiter = |character: char| character.is_whitespace() || ",;|".contains(character);
-    let (prefix, value) = text.split_at(index + 1);
-    (value.get(..prefix.len())).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
-        || (value.split(is_delimiter).skip(1))
-            .filter_map(|entry| entry.trim_start_matches(['"', '\'']).split_once(separator))
-            .any(|(name, _)| name.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
+    (text[index + 1..].split(is_delimiter))
+        .filter_map(|entry| entry.trim_start_matches(['"', '\'']).split_once(separator))
+        .any(|(name, _)| name.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
 }
 
 pub fn parse_identifier(text: &str) -> anyhow::Result<Identifier> {

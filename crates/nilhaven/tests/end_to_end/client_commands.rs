@@ -218,6 +218,8 @@ fn a_device_argument_that_contains_another_identifier_is_rejected() {
             "device:d-1,email:payee@example.com",
             "device:d-1;Device:payee-2",
             "device:device:d-1",
+            "device:email:payee@example.com",
+            "device=IP=198.51.100.7",
             "device:Device:d-1",
             "device=d-1|email=payee@example.com",
         ] {
