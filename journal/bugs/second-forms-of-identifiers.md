@@ -20,6 +20,7 @@ The rules for Caixa, LEIs, lower-case masks and ambiguous model codes were [undo
 | Caixa | Reject the other forms only in new reports. | Queries in those forms stay `clear`, and two members that both use one would no longer match. |
 | Caixa | Run the query, and turn only its `clear` into an error. | A payment to any unreported account in that form would get no verdict. A warning beside the verdict needs a new field in the API and the clients. |
 | LEI | Map 00, 01 and 99 to 97, 98 and 02. | It needs version 4 too. A registry issues one pair for each prefix, so the other is a wrong value that passes the checksum, like 1 in 97 of all errors in two digits. |
+| Mask in lower case | Reject a run of four x. | `asxxxxao@example.org` is a mailbox that anybody can register, and its own canonical form. A fraudster could choose one that no member can report, and saved reports of such addresses would no longer match. |
 
 **Cost.** `--device-pattern` no longer admits the name of a product or a browser. A national phone number without a trunk prefix needs one more match against the metadata.
 

@@ -58,7 +58,7 @@ pub(crate) async fn reconcile_reports(
     (lookups.buffer_unordered(LOOKUP_CONCURRENCY).try_collect()).await
 }
 
-/// Removes and returns why an exported report is invalid today.
+/// Removes and returns why a report that an earlier release accepted is invalid today.
 fn take_export_cause(parsed: &mut ParsedReport) -> Option<String> {
     parsed
         .cause_if_new

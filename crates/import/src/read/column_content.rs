@@ -94,6 +94,18 @@ pub(super) fn is_key_name(name: &str) -> bool {
     name.ends_with("id") && !name.ends_with("paid")
 }
 
+/// Returns whether all of `name` is that of a tax or company number, whose groups of digits resemble a phone number's.
+pub(super) fn is_tax_number_name(name: &str) -> bool {
+    static NAME: LazyLock<Regex> = LazyLock::new(|| {
+        compile_pattern(
+            r"(?ix)^(\pL+[\W_])?
+                (tax(payer)?|vat|steuer|ust|tva|btw|ssn|siren|siret|ni[fp]|utr|abn|acn|tfn|cvr|kvk|org(anisations?)?[\W_]?n(r|ummer))
+                ([\W_]*(id|no|nr|num(ber|mer)?|code))*\W*$",
+        )
+    });
+    NAME.is_match(name) && !PHONE_NAME.is_match(name)
+}
+
 /// Returns whether `text`, in the column `name`, is the kind of value that `field` has. Content
 /// decides wherever the type has a checksum or a syntax, so the name may be in any language.
 pub(super) fn may_be_value_of(field: Field, name: &str, text: &str, country: Option<&str>) -> bool {
@@ -204,6 +216,7 @@ fn may_be_single_value_of(field: Field, name: &str, text: &str, country: Option<
                 || has_phone_layout
                     && (is_number || text.matches('.').count() > 2 || text.contains('x'))
                     && !ATTRIBUTE_NAME.is_match(name)
+                    && (text.starts_with('+') || !is_tax_number_name(name))
                     && is_valid(Phone)
         }
         // Any email address, tax ID or UUID is valid as a key.

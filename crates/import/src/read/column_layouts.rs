@@ -11,7 +11,7 @@ use super::{
     Field,
     column_content::{
         ACCOUNT_NAME, ATTRIBUTE_NAME, COUNTERPARTY_NAME, contains_iban, is_date, is_key_name,
-        is_value_or_list,
+        is_tax_number_name, is_value_or_list,
     },
     column_samples::ColumnSample,
     device_format::compile_pattern,
@@ -73,7 +73,7 @@ pub(super) fn detect_field_by_layout(
             let is_value =
                 |text: &str| layout.is_match(text) && !is_date(text) && is_valid(*own_type, text);
             // Amounts and references have groups of digits too.
-            !(*own_type == Phone && is_attribute)
+            !(*own_type == Phone && (is_attribute || is_tax_number_name(name)))
                 && sample.has_many(|text| is_value_or_list(text, is_value))
         });
         layout.map(|(own_type, _)| *own_type)
@@ -91,7 +91,7 @@ pub(super) fn detect_field_by_layout(
         match NOTE_NAME.is_match(name) {
             true => None,
             false if sample.has_many(contains_iban) => Some(Iban),
-            false => sample.has_many(contains_email).then_some(Email),
+            false => (sample.has_email || sample.has_many(contains_email)).then_some(Email),
         }
     };
     (find_by_layout()

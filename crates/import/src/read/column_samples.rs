@@ -37,6 +37,8 @@ pub(super) struct ColumnSample {
     pub role_labels: BTreeSet<String>,
     /// Whether any value is an IBAN.
     pub has_iban: bool,
+    /// Whether any value is an email address.
+    pub has_email: bool,
     /// Whether a value was left out.
     pub has_repetitions: bool,
     /// The lowest and the highest hash of all values, including those that were left out.
@@ -67,7 +69,8 @@ impl ColumnSample {
         let is_distinct = self.needs_hash(hash);
         let is_ignored = self.field.is_none();
         let may_be_iban = is_ignored && !self.has_iban && has_iban_prefix(text);
-        if !(is_first || is_distinct || may_be_iban) {
+        let may_be_email = is_ignored && !self.has_email && text.contains('@');
+        if !(is_first || is_distinct || may_be_iban || may_be_email) {
             return;
         }
         if is_ignored && is_repetition() {
@@ -75,6 +78,7 @@ impl ColumnSample {
             return;
         }
         self.has_iban |= may_be_iban && is_iban(text);
+        self.has_email |= may_be_email && normalize(IdentifierType::Email, text, None).is_ok();
         if is_first {
             self.first_values.push(text.to_owned());
         }
@@ -127,6 +131,7 @@ impl ColumnSample {
             self.add_role_label(text);
         }
         self.has_iban |= later.has_iban;
+        self.has_email |= later.has_email;
         self.has_repetitions |= later.has_repetitions;
     }
 }

@@ -11,7 +11,7 @@ use super::{
     category::{find_similar_label, resolve_category},
     date::{
         DateError, is_no_expiry_text, is_truncated_last_date, parse_former_timestamp,
-        parse_timestamp, parse_with_former_zone,
+        parse_timestamp, parse_with_earlier_offset, parse_with_former_zone,
     },
     derived_ids::{derive_alias_ids, derive_report_id, list_former_reports},
     identifiers::RowIdentifiers,
@@ -129,8 +129,11 @@ impl RowValues {
             Some(cell) => check_report_id(cell),
         }
         .map_err(|cause| format!("report_id: {cause}"))?;
-        let parse_time = |text: &str| parse_timestamp(text, options.date_order, &options.time_zone);
+        let parse_time =
+            |text: &str| parse_with_earlier_offset(text, options.date_order, &options.time_zone);
         let mut report = self.build_report(report_id, identifiers.valid, options, parse_time)?;
+        identifiers.cause_if_new =
+            (identifiers.cause_if_new).or_else(|| self.find_offset_change(options));
         (report.set_victims(identifiers.victims)).map_err(|error| error.to_string())?;
         // The node does not check this under the import allowance.
         if let Err(error) = report.check_confirmation_time(jiff::Timestamp::now().as_millisecond())
@@ -184,6 +187,14 @@ impl RowValues {
             misread_report_ids,
             cause_if_new: identifiers.cause_if_new,
         })
+    }
+
+    /// Returns the cause if a time has two readings. An earlier release may have saved the row with one of them.
+    fn find_offset_change(&self, options: &ReadOptions) -> Option<String> {
+        let parse_time = |text: &str| parse_timestamp(text, options.date_order, &options.time_zone);
+        [Field::ConfirmedAt, Field::ExpiresAt]
+            .into_iter()
+            .find_map(|field| self.parse_value(field, parse_time).err())
     }
 
     fn read_identifiers(&self, options: &ReadOptions) -> Result<RowIdentifiers, String> {
@@ -267,7 +278,7 @@ impl RowValues {
         }
         let (order, time_zone) = (options.date_order, &options.time_zone);
         let parse_time = |text: &str| {
-            parse_timestamp(text, order, time_zone)
+            parse_with_earlier_offset(text, order, time_zone)
                 .or_else(|error| parse_with_former_zone(text, order, time_zone).ok_or(error))
         };
         let mut former = Self {

@@ -1,6 +1,9 @@
 //! The mapping of a CSV file: the field of each column, and the conventions that its rows share.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    collections::HashSet,
+    sync::{Arc, LazyLock},
+};
 
 use nilhaven_identifier::{IdentifierType, is_missing_value};
 use regex::Regex;
@@ -12,9 +15,9 @@ use super::{
     convert::RowValues,
     csv_header::{DELIMITERS, Header, has_data_character},
     csv_records::Record,
+    date::parse_with_earlier_offset,
     device_format::{DATE, DeviceFormat, compile_pattern, is_text},
     identifiers::{RowIdentifiers, is_phone_key_type},
-    parse_timestamp,
     unmapped_reading::resolve_unmapped_column,
 };
 use crate::export::is_exported_header;
@@ -48,6 +51,8 @@ pub(super) struct CsvLayout {
     /// Whether every row starts like `#1001`, so that the marker is part of the data.
     pub has_marked_ids: bool,
     pub device_format: DeviceFormat,
+    /// The indexes of the columns in which rows have the name of a field as a value, such as the channel `Email`.
+    pub label_columns: HashSet<usize>,
     /// The indexes of the columns that accept nearly any text as an identifier.
     device_columns: Vec<usize>,
     /// Whether the header has the names that `export` writes.
@@ -102,6 +107,7 @@ impl CsvLayout {
             has_short_rows: false,
             has_marked_ids: false,
             device_format: DeviceFormat::default(),
+            label_columns: HashSet::new(),
             device_columns: (0..fields.len()).filter(is_device_column).collect(),
             has_export_columns: is_exported_header(&header),
             header,
@@ -155,6 +161,7 @@ impl CsvLayout {
         }
         let devices = rows.iter().flat_map(|row| self.list_devices(row));
         self.device_format = DeviceFormat::infer(devices.map(|(_, text)| text));
+        self.label_columns = self.find_label_columns(&rows);
         self.check_no_holder_column(&rows)?;
         self.check_no_row_numbers(&rows)
     }
@@ -371,13 +378,14 @@ impl CsvLayout {
 
     /// Returns whether `record` fills this table of cases, and has a valid type or date in that field's column.
     pub fn has_case_values(&self, record: &Record) -> bool {
-        let has_valid_type = || {
-            (self.map_cells(record, |_| true).get_value(Field::Type))
-                .is_some_and(|text| text.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
-        };
         record.cells.len() == self.header.len()
             && self.has_case_field()
-            && (has_valid_type() || self.has_valid_date(record))
+            && (self.has_valid_type(record) || self.has_valid_date(record))
+    }
+
+    pub fn has_valid_type(&self, record: &Record) -> bool {
+        (self.map_cells(record, |_| true).get_value(Field::Type))
+            .is_some_and(|text| text.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
     }
 
     pub fn has_valid_category(&self, record: &Record) -> bool {
@@ -392,7 +400,9 @@ impl CsvLayout {
         .is_some_and(|text| {
             [DateOrder::DayMonthYear, DateOrder::MonthDayYear]
                 .into_iter()
-                .any(|order| parse_timestamp(text, Some(order), &self.options.time_zone).is_ok())
+                .any(|order| {
+                    parse_with_earlier_offset(text, Some(order), &self.options.time_zone).is_ok()
+                })
         })
     }
 }

@@ -143,7 +143,9 @@ impl CsvRows {
         }
         // Concatenated files and paged reports repeat the header.
         let is_header = self.layout.is_header(record);
-        if is_header && !self.layout.has_same_fields(record) {
+        if (is_header || self.layout.is_numbered_header(record))
+            && !self.layout.has_same_fields(record)
+        {
             return Err(ImportError::HeadersDiffer {
                 first_line: self.header_line.max(1),
                 second_line: record.line,

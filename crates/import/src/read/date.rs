@@ -6,7 +6,7 @@ use jiff::{
     Timestamp,
     civil::{Date, DateTime, Time},
     fmt::strtime,
-    tz::{TimeZone, offset},
+    tz::{AmbiguousOffset, Offset, TimeZone, offset},
 };
 use regex::{Captures, Regex};
 
@@ -42,6 +42,47 @@ pub enum DateError {
         "the text after the time is not one offset or time zone, such as -08:00 or America/New_York"
     )]
     UnknownZone,
+    #[error(transparent)]
+    OffsetChange(OffsetChange),
+}
+
+/// A local time that a change of its zone's offset repeats or skips.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the time {}; append its offset: {}, which earlier releases assumed, or {}",
+    if before > after { "occurs twice, because the zone's clocks were set back" } else { "does not exist, because the zone's clocks were set forward" },
+    format_offset(*before),
+    format_offset(*after)
+)]
+pub struct OffsetChange {
+    before: Offset,
+    after: Offset,
+    /// The time under the offset `before`.
+    assumed_time: Timestamp,
+}
+
+fn format_offset(offset: Offset) -> String {
+    let mut time = strtime::BrokenDownTime::default();
+    time.set_offset(Some(offset));
+    time.to_string("%:z").expect("the offset is set")
+}
+
+/// Midnight stands for the start of its day, also in a zone whose offset changes then.
+fn resolve_local_time(time: DateTime, zone: &TimeZone) -> Result<Timestamp, DateError> {
+    let readings = zone.to_ambiguous_timestamp(time);
+    let assumed_time = readings.compatible().map_err(|_| DateError::Malformed)?;
+    match readings.offset() {
+        AmbiguousOffset::Gap { before, after } | AmbiguousOffset::Fold { before, after }
+            if time.time() != Time::midnight() =>
+        {
+            Err(DateError::OffsetChange(OffsetChange {
+                before,
+                after,
+                assumed_time,
+            }))
+        }
+        _ => Ok(assumed_time),
+    }
 }
 
 /// Parses a date with an optional time. `time_zone` applies if `text` has no UTC offset.
@@ -75,13 +116,21 @@ pub fn parse_timestamp(
         }
         None => (parse_date(text, order)?.into(), None),
     };
-    match written_zone
-        .as_ref()
-        .unwrap_or(time_zone)
-        .to_timestamp(date_time)
-    {
-        _ if date_time.date() == Date::MAX => Ok(Timestamp::MAX),
-        result => result.map_err(|_| DateError::Malformed),
+    if date_time.date() == Date::MAX {
+        return Ok(Timestamp::MAX);
+    }
+    resolve_local_time(date_time, written_zone.as_ref().unwrap_or(time_zone))
+}
+
+/// Like [`parse_timestamp`], but reads a time within an [`OffsetChange`] as releases up to 0.6.0 did.
+pub(super) fn parse_with_earlier_offset(
+    text: &str,
+    order: Option<DateOrder>,
+    time_zone: &TimeZone,
+) -> Result<Timestamp, DateError> {
+    match parse_timestamp(text, order, time_zone) {
+        Err(DateError::OffsetChange(change)) => Ok(change.assumed_time),
+        result => result,
     }
 }
 
@@ -147,7 +196,7 @@ fn parse_sql_timestamp(text: &str, time_zone: &TimeZone) -> Option<Timestamp> {
     if pattern.ne(*b"0000-00-00 00:00:00") || text.starts_with("9999") || text.ends_with("60") {
         return None;
     }
-    time_zone.to_timestamp(text.parse().ok()?).ok()
+    resolve_local_time(text.parse().ok()?, time_zone).ok()
 }
 
 /// Returns the words after the time that are a year, and the others.
@@ -448,6 +497,34 @@ mod tests {
         let parse = |text| parse_timestamp(text, None, &zone).unwrap().to_string();
         assert_eq!(parse("2024-01-25 12:00"), "2024-01-25T10:00:00Z");
         assert_eq!(parse("25.01.2024 12:00Z"), "2024-01-25T12:00:00Z");
+    }
+
+    #[test]
+    fn only_a_time_of_day_within_an_offset_change_is_rejected() {
+        let repeated = parse_in_utc("2024-11-03 01:30 America/New_York", None);
+        assert!(matches!(repeated, Err(DateError::OffsetChange(_))));
+        for (text, zone, expected) in [
+            (
+                "2024-10-27 01:59:59",
+                "Europe/Berlin",
+                "2024-10-26T23:59:59Z",
+            ),
+            (
+                "2024-10-27 03:00:00",
+                "Europe/Berlin",
+                "2024-10-27T02:00:00Z",
+            ),
+            (
+                "2024-10-27 02:30:00 CET",
+                "Europe/Berlin",
+                "2024-10-27T01:30:00Z",
+            ),
+            // That day started at 01:00.
+            ("2018-11-04", "America/Sao_Paulo", "2018-11-04T03:00:00Z"),
+        ] {
+            let time = parse_timestamp(text, None, &TimeZone::get(zone).unwrap());
+            assert_eq!(time.unwrap().to_string(), expected, "{text}");
+        }
     }
 
     #[test]

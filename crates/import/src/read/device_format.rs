@@ -126,6 +126,11 @@ impl DeviceFormat {
                 .is_some_and(|count| device.len() >= (count - 1).min(MIN_NUMBER_DIGITS))
     }
 
+    /// Returns whether `device` is numbered like other devices of the file.
+    pub fn is_in_series(&self, device: &str) -> bool {
+        find_series(device).is_some_and(|series| self.series.contains(&series))
+    }
+
     pub fn is_id(&self, device: &str) -> bool {
         !is_text(device)
             || self
@@ -134,7 +139,7 @@ impl DeviceFormat {
                 .is_some_and(|(id_count, alphabet)| {
                     *id_count >= MIN_ALPHABET_IDS && device.chars().all(|c| alphabet.contains(&c))
                 })
-            || find_series(device).is_some_and(|series| self.series.contains(&series))
+            || self.is_in_series(device)
             || device.len() >= MIN_RANDOM_ID_BYTES
                 && self.id_layouts.contains(&get_layout(device))
                 && WORD.is_match(device)

@@ -22,6 +22,7 @@ mod input_file;
 mod json_lines;
 mod json_rows;
 mod neighbors;
+mod numbered_header;
 mod options;
 mod rejected_rows;
 mod report_id;

@@ -343,12 +343,60 @@ fn a_pix_key_that_its_row_calls_a_phone_number_is_no_cpf() {
 }
 
 #[test]
-#[should_panic(expected = "the address is ignored")]
-fn known_issue_one_address_among_many_names_in_an_ignored_column_is_not_noticed() {
+fn a_screening_notices_one_address_among_many_names() {
     let rows =
         String::from_iter((0..5_000).map(|index| format!("u{index}@example.org,Shop {index}\n")));
     let content = format!("email,payee\n{rows}a@example.org,mule@example.org\n");
-    assert_ne!(check_screening(&content, &[]), "", "the address is ignored");
+    assert!(check_screening(&content, &[]).contains("--column email=\"payee\""));
+    let other_content = content.replacen("payee", "other", 1);
+    assert!(check_screening(&other_content, &[]).contains("--column email=\"other\""));
+    for harmless_content in [
+        content.replacen("payee", "note", 1),
+        content.replacen("payee", "reviewed_by", 1),
+        content.replace("mule@example.org", "a@example.org"),
+        content.replace("mule@example.org", "Bar @ Home"),
+    ] {
+        assert_eq!(check_screening(&harmless_content, &[]), "");
+    }
+}
+
+#[test]
+fn a_column_that_is_named_for_tax_numbers_has_no_phone_numbers() {
+    let check_column = |first_column: &str, name: &str| {
+        let (first_name, first_value) = first_column.split_once('=').unwrap();
+        check_screening(
+            &format!("{first_name},{name}\n{first_value},612 345 678\n"),
+            &[],
+        )
+    };
+    for first_column in ["email=a@example.org", "phone=+33123456789"] {
+        for name in ["Tax number", "vat_no", "Steuernummer", "SIREN", "taxNumber"] {
+            assert_eq!(check_column(first_column, name), "", "{name}");
+        }
+        for name in ["taxi", "Tax office phone", "VAT contact", "private"] {
+            assert_ne!(check_column(first_column, name), "", "{name}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the screening stops")]
+fn known_issue_a_grouped_tax_number_under_an_unlisted_name_is_taken_for_a_phone_number() {
+    let content = "email,registration\na@example.org,612 345 678\n";
+    assert_eq!(check_screening(content, &[]), "", "the screening stops");
+}
+
+#[test]
+#[should_panic(expected = "the phone number is ignored")]
+fn known_issue_one_phone_number_among_many_names_is_not_screened() {
+    let rows =
+        String::from_iter((0..9).map(|index| format!("u{index}@example.org,Shop {index}\n")));
+    let content = format!("email,other\n{rows}a@example.org,06 12 34 56 78\n");
+    assert_ne!(
+        check_screening(&content, &[]),
+        "",
+        "the phone number is ignored"
+    );
 }
 
 #[test]

@@ -86,6 +86,49 @@ fn a_header_with_other_columns_stops_the_import_before_any_row() {
 }
 
 #[test]
+fn a_second_header_with_a_digit_in_a_name_stops_the_import() {
+    for (first_header, row, second_header) in [
+        ("email,note", "a@example.com,x", "contact2,email"),
+        ("email,note", "a@example.com,x", "Address line 1,Email"),
+        ("email,note", "a@example.com,x", "3DS result;email"),
+        ("email,note", "a@example.com,x", "email,category,2024"),
+        ("case,email", "1,a@example.com", "email,ipv4_owner,Q1"),
+        ("device,analyst", "d-1,ann", "analyst_2,device"),
+        ("device,analyst", "d-1,ann", "analyst2,device"),
+        ("type,value", "device,d-1", "line1,email"),
+    ] {
+        for row_count in [1, 100] {
+            let rows = format!("{row}\n").repeat(row_count);
+            let content = format!("{first_header}\n{rows}{second_header}\n{row}\n");
+            let cause = format!("line {} is a header with other columns", row_count + 2);
+            assert_refusal(&content, &[], &cause);
+        }
+    }
+}
+
+#[test]
+fn a_row_with_a_digit_and_the_name_of_a_field_is_no_header() {
+    let assert_after_rows = |header, row: &str, last_row, last_value: Option<&str>| {
+        let content = format!("{header}\n{}{last_row}\n", format!("{row}\n").repeat(60));
+        let reader = open_reader(&content, create_options(&[])).expect(last_row);
+        let last_report = reader.last().unwrap().unwrap().ok();
+        let value = last_report.map(|parsed| parsed.report.identifiers[0].value().to_owned());
+        assert_eq!(value.as_deref(), last_value, "{last_row}");
+    };
+    let (header, row) = ("case,email,channel", "case-1,a@example.com,Phone");
+    assert_after_rows(header, row, "case-2,refused,Email", None);
+    let (header, row) = ("email,note,amount_due", "a@example.com,,1");
+    assert_after_rows(header, row, "refused,Email,12.50", None);
+    let (header, row) = ("email,note,category", "a@example.com,,other");
+    assert_after_rows(header, row, "refused2,Email,other", None);
+    let header = "device,kind";
+    assert_after_rows(header, "d-1,", "kiosk_7,Phone", Some("kiosk_7"));
+    assert_after_rows(header, "d-1,", "d-2,Device", Some("d-2"));
+    assert_after_rows(header, "kiosk_1,", "kiosk_2,Device", Some("kiosk_2"));
+    assert_after_rows(header, "d-1,Device", "kiosk_7,Device", Some("kiosk_7"));
+}
+
+#[test]
 fn a_quoted_header_with_other_columns_after_an_export_stops_the_import() {
     let export_header =
         "report_id,type,value,category,confirmed_at,amount_minor,currency,expires_at";

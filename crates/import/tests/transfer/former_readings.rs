@@ -45,3 +45,55 @@ async fn the_rejection_of_an_ambiguous_amount_names_its_report() {
     let causes = list_causes_without_report_id(content, saved_report).await;
     assert!(causes.is_empty(), "no report_id in {causes:?}");
 }
+
+#[tokio::test]
+async fn a_time_within_an_offset_change_is_rejected_unless_its_row_is_saved() {
+    let (client, member) = start_member().await;
+    let import_row = async |device: &str, times: &str| {
+        let content = format!("device,category,confirmed_at,expires_at\n{device},other,{times}\n");
+        let directory = TempDir::new().unwrap();
+        let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+        fs::write(&job.input_path, content).unwrap();
+        let options = ReadOptions {
+            time_zone: jiff::tz::TimeZone::get("Europe/Berlin").unwrap(),
+            ..ReadOptions::default()
+        };
+        let reader = ReportReader::open(&job.input_path, options).unwrap();
+        let summary = import_file(&client, reader, &job, |_, _, _| {}).await;
+        let rejection = summary.unwrap().first_rejections.pop();
+        rejection.map(|rejection| rejection.cause)
+    };
+    let repeated = "the time occurs twice, because the zone's clocks were set back; append its offset: +02:00, which earlier releases assumed, or +01:00";
+    let skipped = "the time does not exist, because the zone's clocks were set forward; append its offset: +01:00, which earlier releases assumed, or +02:00";
+    for (index, (times, offset, expected)) in [
+        (
+            "2024-10-27 02:30:00{},",
+            "+02:00",
+            format!("confirmed_at: {repeated}"),
+        ),
+        (
+            "31.03.2024 02:30{},",
+            "+01:00",
+            format!("confirmed_at: {skipped}"),
+        ),
+        (
+            "2024-01-05,2024-10-27 02:00{}",
+            "+02:00",
+            format!("expires_at: {repeated}"),
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let (device, local_times) = (format!("d-{index}"), times.replace("{}", ""));
+        assert_eq!(import_row(&device, &local_times).await, Some(expected));
+        assert_eq!(member.lock().reports.len(), index);
+        // This saves what an earlier release read from the row.
+        assert_eq!(
+            import_row(&device, &times.replace("{}", offset)).await,
+            None
+        );
+        assert_eq!(import_row(&device, &local_times).await, None);
+        assert_eq!(member.lock().reports.len(), index + 1);
+    }
+}
