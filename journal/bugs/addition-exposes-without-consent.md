@@ -14,12 +14,10 @@
 
 **Fix.** `manifest contribute`, `assemble` and `sign` refuse a version that adds a counted member, until everybody whom it exposes has run `manifest contribute --accept-exposure`.
 
-**What remains.** A removal needs no consent, because a cheating member must be removable, and its mate must not be able to prevent that. No exact sum hides a lone leaver. A higher cohort size needs none either,
+**What remains.** A removal needs no consent, because a cheating member must be removable, and its mate must not be able to prevent that. No exact sum hides a lone leaver. A higher cohort size without newcomers needs none either,
 since it is how a lower one is reverted. The review names whom both expose. A majority of aggregators that modify their software can sign without consents, as they can unmask every level.
 
-The independent tester of this fix, a model, found two gaps, which are open. `--add X --cohort-size 1` and then `--cohort-size 2` give the cohorts of a plain addition with only the newcomer's consent, although the review names the
-other two. Comparing with the version that the cohorts come from would close that, but an absent member could then block the return to the safer size. And in 3 of 15 random histories, the review of a change of the cohort size omitted
-a newly exposed member that an earlier review had named.
+The independent tester of this fix, a model, found [two gaps](reverted-cohort-size-skips-consent.md).
 
 **Tests.** `crates/setup/tests/steps/consent.rs`, and `separate_organizations_answer_a_query_and_admit_a_new_member` for the command line.
 

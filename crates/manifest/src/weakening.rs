@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Grouping, Manifest, MemberId};
+use crate::{Grouping, MIN_ACTIVATED_MEMBERS, Manifest, MemberId};
 
 /// A change that lets others learn more about a member's levels.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +50,15 @@ impl Manifest {
             .rposition(|version| version.cohort_size >= self.cohort_size)
             .filter(|&index| earlier[index].cohort_size == self.cohort_size)
             .unwrap_or(earlier.len() - 1)
+    }
+
+    /// Returns whether newcomers join the cohorts that this version continues after the nonempty chain
+    /// `earlier`, other than by an activation. A revert of `cohort_size` adds all that have joined meanwhile.
+    pub fn adds_to_cohorts(&self, earlier: &[&Manifest]) -> bool {
+        let source = earlier[self.find_cohort_source(earlier)];
+        let min_count = MIN_ACTIVATED_MEMBERS.max(self.cohort_size.into());
+        (self.list_counted_ids()).any(|member| source.get_member(member).is_none())
+            || (1..min_count).contains(&self.list_activated(source).len())
     }
 
     fn list_lower_settings(&self, approved: &Manifest) -> Vec<Weakening> {

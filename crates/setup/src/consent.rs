@@ -1,4 +1,5 @@
-//! The consent of the members that a version exposes by adding a member without staging it.
+//! The consent of the members that a version exposes by adding a member without staging it, or by
+//! returning to a higher `cohort_size` with members that have joined since.
 //!
 //! A removal needs no consent, since a member must be removable against its will.
 
@@ -46,17 +47,15 @@ fn get_consent_path(directory: &Path, name: &str) -> PathBuf {
     get_message_path(directory, ConsentFile::KIND, name)
 }
 
-/// Returns whether a member that `previous` does not list counts in `manifest`.
-pub(crate) fn adds_counted_member(manifest: &Manifest, previous: &Manifest) -> bool {
-    (manifest.list_counted_ids()).any(|member| previous.get_member(member).is_none())
-}
-
-/// Lists the members of `manifest` that it exposes after the chain `earlier`.
-pub(crate) fn list_exposed_entries<'a>(
+/// Lists the members of `manifest` that it exposes after the chain `earlier`, if it adds newcomers to the cohorts.
+pub(crate) fn list_consenting_entries<'a>(
     manifest: &'a Manifest,
     earlier: &[SignedManifest],
 ) -> Vec<&'a MemberEntry> {
     let chain = Vec::from_iter(earlier.iter().map(SignedManifest::manifest));
+    if chain.is_empty() || !manifest.adds_to_cohorts(&chain) {
+        return Vec::new();
+    }
     let exposed = manifest.find_exposure(&chain).list_members().into_iter();
     (exposed.filter_map(|member| manifest.get_member(member))).collect()
 }

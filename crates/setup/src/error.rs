@@ -143,7 +143,7 @@ pub enum SetupError {
     },
     /// A version adds a counted member, and exposes these members without their consent.
     #[error(
-        "--add exposes the levels of {}; draft the version with --stage instead, or have each of them run `nilhaven manifest contribute --accept-exposure`",
+        "adding newcomers to the cohorts exposes the levels of {}; draft the version with --stage instead of --add, or with --remove for those that joined under a lower cohort size, or have each of them run `nilhaven manifest contribute --accept-exposure`",
         .0.join(", ")
     )]
     MissingConsent(Vec<String>),

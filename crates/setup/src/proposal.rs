@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Exchange, ManifestChanges, Organization, Prerequisite, SetupError,
     ceremony::{Roster, hash_roster, read_own_outcome},
-    consent::{adds_counted_member, check_consents, list_exposed_entries, write_consent},
+    consent::{check_consents, list_consenting_entries, write_consent},
     messages::get_message_path,
     refresh::check_refresh,
 };
@@ -165,16 +165,13 @@ impl Proposal {
         }
     }
 
-    /// Lists the members whose consent the draft or assembled `manifest` needs: if it adds a member
-    /// without staging it, all that it exposes.
+    /// Lists the members whose consent the draft or assembled `manifest` needs: all that it
+    /// exposes, if it [adds to the cohorts](Manifest::adds_to_cohorts).
     pub fn list_consenters<'a>(
         &self,
         manifest: &'a Manifest,
     ) -> Result<Vec<&'a MemberEntry>, SetupError> {
-        if !(self.get_previous()).is_some_and(|previous| adds_counted_member(manifest, previous)) {
-            return Ok(Vec::new());
-        }
-        Ok(list_exposed_entries(
+        Ok(list_consenting_entries(
             manifest,
             &self.load_earlier_versions()?,
         ))

@@ -196,6 +196,38 @@ fn the_review_of_each_removal_in_a_history_names_the_members_that_it_exposes() {
 }
 
 #[test]
+fn the_review_of_a_cohort_size_names_members_that_only_empty_newcomers_exposed_before() {
+    let mut history = History::new(9, 2);
+    for (added_count, removed_id, cohort_size) in
+        [(1, None, 2), (3, Some(8), 2), (1, None, 2), (0, None, 3)]
+    {
+        history.add_version(|draft| {
+            (draft.members).retain(|entry| Some(entry.id.0) != removed_id);
+            for _ in 0..added_count {
+                let template = &draft.members[0];
+                draft.add_member(template.to_enrolment(&draft.consortium), template.quotas);
+            }
+            draft.cohort_size = cohort_size;
+        });
+    }
+    let chain = Vec::from_iter(history.0.iter().map(|version| &version.manifest));
+    let (latest, earlier) = chain.split_last().unwrap();
+    let named = latest.find_exposure(earlier).list_members();
+    let earlier_history = History(Vec::from_iter(
+        (earlier.iter()).map(|&manifest| Consortium::new(manifest.clone())),
+    ));
+    let mut newly_isolated = BTreeSet::new();
+    for querier in latest.members.iter().map(|entry| entry.id) {
+        let known = earlier_history.build_view(querier, 0).list_isolated();
+        let isolated = history.build_view(querier, 0).list_isolated().into_iter();
+        newly_isolated.extend(isolated.filter(|id| !known.contains(id)));
+    }
+    assert!(newly_isolated.is_superset(&[6, 7, 8].into()));
+    newly_isolated.retain(|&id| !named.contains(&MemberId(id as u16)));
+    assert_eq!(newly_isolated, BTreeSet::new());
+}
+
+#[test]
 fn the_reviews_of_a_history_name_exactly_the_members_that_it_exposes() {
     let rng = &mut StdRng::seed_from_u64(4);
     for step_count in [[0; 20], [8; 20]].concat() {

@@ -114,3 +114,40 @@ fn a_removal_and_a_staging_need_no_consent() {
     let signer = consortium.open_organization("a0").unwrap();
     proposal.sign_manifest(&signer, hash, None).unwrap();
 }
+
+fn create_size_change(cohort_size: u16) -> ManifestChanges {
+    ManifestChanges {
+        cohort_size: Some(cohort_size),
+        ..ManifestChanges::default()
+    }
+}
+
+#[test]
+fn a_return_to_a_higher_cohort_size_needs_the_consents_of_the_additions_since() {
+    let lowering_addition = ManifestChanges {
+        cohort_size: Some(1),
+        ..create_addition()
+    };
+    for history in [
+        vec![lowering_addition],
+        vec![create_size_change(1), create_addition()],
+    ] {
+        let (_root, mut consortium) = create_consortium(3);
+        for changes in &history {
+            consortium.sign_successor(changes).unwrap();
+        }
+        let revert = create_proposal(&consortium, &create_size_change(2));
+        let names = list_missing_consents(revert.assemble_manifest());
+        assert_eq!(names, ["m04", "m05", "newcomer"]);
+        give_consents(&consortium, &revert, &names);
+        revert.assemble_manifest().unwrap();
+
+        // A member that refuses cannot block the return to the safer size.
+        let removing_revert = ManifestChanges {
+            remove_members: list_names(&["newcomer"]),
+            ..create_size_change(2)
+        };
+        let proposal = create_proposal(&consortium, &removing_revert);
+        proposal.assemble_manifest().unwrap();
+    }
+}

@@ -158,7 +158,11 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
     if !consenters.is_empty() {
         let names = Vec::from_iter(consenters.iter().map(|entry| entry.name.as_str())).join(", ");
         println!("needs `nilhaven manifest contribute --accept-exposure`, at: {names}");
-        println!("to expose no newcomer, draft it with --replace and --stage instead of --add");
+        let remedy = match changes.add_members.is_empty() {
+            true => "--remove for those that joined under the lower cohort size",
+            false => "--stage instead of --add",
+        };
+        println!("to expose no newcomer, draft it with --replace and {remedy}");
     }
     let unseeded = draft.members.iter().filter(|entry| entry.seeds.is_none());
     let contributors: Vec<&str> = unseeded.map(|entry| entry.name.as_str()).collect();
