@@ -9,4 +9,4 @@ Delaying that poll until the mouse button was down gave the same symptom. Later 
 A sample has no order, so the console shows one in which at least half of the queries were refused as "queries refused". Pausing two aggregators for one query reproduced it.
 Each attempt now waits for a new sample, and the same fault then ends in "ready".
 
-**Cost.** Up to 2 s for each attempt. The console is unchanged: on an idle node, such a sample sets the badge until the next query, for at most 2 minutes, and the banner gives its age.
+**Cost.** Up to 2 s for each attempt. The console was [changed later](console-badge-outlasts-refusals.md).

@@ -431,6 +431,24 @@ def test_member_sees_refusals_but_not_who_is_absent(cluster, page):
         assert not re.search(r"\bm0[1-5]\b", "".join(texts))
 
 
+def test_refusals_do_not_outlast_a_verdict_of_the_same_second(cluster, page):
+    def replace_samples(route):
+        window = route.fetch().json()
+        idle = {"verdicts": 0, "refusals": {}}
+        latest = {"verdicts": verdict_count, "refusals": {"overloaded": 1}}
+        route.fulfill(json=window | {"seconds": [latest] + [idle] * idle_s})
+
+    verdict_count, idle_s = 1, 0
+    page.route("**/v1/traffic", replace_samples)
+    sign_in(page, cluster.members[0][1])
+    expect(page.locator("#readiness")).to_have_text("queries refused")
+    idle_s = 10
+    expect(page.locator("#readiness")).not_to_have_text("queries refused")
+    verdict_count = 0
+    expect(page.locator("#readiness")).to_have_text("queries refused")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_aggregator_shows_member_health_and_no_forms(cluster, page):
     sign_in(page, cluster.aggregators[0])
     expect(page.locator(".member.success")).to_have_count(6)

@@ -22,12 +22,14 @@ const findLatestSample = (seconds) => seconds.findLast((sample) => countQueries(
 /** A member node knows of other members only through the outcomes of its own queries. */
 export function assessMemberService(status, { seconds }) {
   const latest = findLatestSample(seconds);
-  if (latest && countRefusals(latest) >= latest.verdicts) {
+  const isRecent = findLatestSample(seconds.slice(-VERDICT_MAX_AGE_S)) !== undefined;
+  // A sample has no order, so one with a verdict does not show that the last query was refused.
+  if (latest && countRefusals(latest) >= latest.verdicts && (isRecent || latest.verdicts === 0)) {
     const causes = Object.keys(latest.refusals).map((cause) => describeRefusal(cause, status.min_responders));
     const ageS = seconds.length - seconds.lastIndexOf(latest);
     return { tone: "danger", label: "queries refused", fault: `queries were refused ${ageS} s ago: ${causes.join(", and ")}` };
   }
-  if (!findLatestSample(seconds.slice(-VERDICT_MAX_AGE_S))) return { tone: "neutral", label: "ready, no recent queries" };
+  if (!isRecent) return { tone: "neutral", label: "ready, no recent queries" };
   return { tone: "success", label: "ready" };
 }
 
