@@ -12,3 +12,6 @@
 **Cost.** New HTTPS connections are limited to what one core can sign. Neither that nor a flood was measured.
 
 **What remains.** A query thread still accepts each connection, and reads and rejects each request. Handshakes on a link's port use its runtime's CPU time. A flood can delay or refuse the first token of a new connection.
+
+Only its first request shows whether a client has a token, so every new connection would have to start on another thread and then move. That adds two wake-ups to the first query of each connection,
+and the flood then delays new connections there. It was not built. The test is `known_issue_an_unauthenticated_request_takes_time_of_the_query_thread`.

@@ -26,5 +26,6 @@ A node polls the file every 2 s. SIGHUP was rejected, because an updated Kuberne
 
 - Certificates of earlier releases do not expire, until their CA is retired. They were issued without a date, so a peer cannot give them a lifetime.
   A fixed last day would cut off every node that is not renewed by then, and only its organization can renew it.
+  The test is `known_issue_a_node_certificate_of_release_0_5_0_never_expires`.
 - Retiring a CA still closes the links that were opened under it, so that procedure keeps its restarts.
 - Nothing renews a certificate automatically, because the CA's key is not on the nodes.

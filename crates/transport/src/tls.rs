@@ -168,3 +168,31 @@ impl ClientCertVerifier for PeerVerifier {
 
     implement_signature_verification!();
 }
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::{MemberId, NodeId};
+
+    use super::*;
+    use crate::certificates::{generate_ca, issue_node_certificate_until, parse_certificate_chain};
+
+    #[test]
+    #[should_panic(expected = "the certificate is accepted in 2100")]
+    fn known_issue_a_node_certificate_of_release_0_5_0_never_expires() {
+        // Releases up to 0.5.0 left the library's default.
+        let default_end = rcgen::CertificateParams::default().not_after;
+        let not_after = Timestamp::from_second(default_end.unix_timestamp()).unwrap();
+        let node = NodeId::Member {
+            member: MemberId(0),
+            node: 0,
+        };
+        let issued = issue_node_certificate_until(&generate_ca("bank").unwrap(), node, not_after);
+        let chain = parse_certificate_chain(&issued.unwrap().certificate_pem).unwrap();
+        let verifier = PeerVerifier {
+            trust: Arc::default(),
+            proven_time: RwLock::new("2100-01-01T00:00:00Z".parse().unwrap()),
+        };
+        let result = verifier.check_expiry(&chain[0]);
+        assert!(result.is_err(), "the certificate is accepted in 2100");
+    }
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::{self, ThreadId};
 
 use bytes::Bytes;
 use futures::Stream;
@@ -32,6 +33,10 @@ pub struct MockBackend {
     pub is_behind: AtomicBool,
     pub lacks_committee_time: AtomicBool,
     pub token_check_count: AtomicUsize,
+    /// The thread of the latest lookup of a named token.
+    pub token_thread: Mutex<Option<ThreadId>>,
+    /// The thread of the latest query.
+    pub query_thread: Mutex<Option<ThreadId>>,
     /// Token checks that need the store do not complete while a test holds the write lock.
     pub lease_lock: RwLock<()>,
     /// The same for the token checks of queries.
@@ -99,6 +104,7 @@ impl NodeBackend for MockBackend {
             return Err(Unavailable("an unknown token needs a lease".into()));
         }
         if let Credential::Secret(secret) = credential {
+            *self.token_thread.lock() = Some(thread::current().id());
             let callers = self.callers.lock();
             return Ok((callers.iter().copied()).find(|caller| caller.name.as_bytes() == secret));
         }
@@ -185,6 +191,7 @@ impl MemberBackend for MockBackend {
     }
 
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
+        *self.query_thread.lock() = Some(thread::current().id());
         if (query.needs_former_format && !*self.has_former_format.lock())
             || (self.decided_identifier_count.lock())
                 .is_some_and(|count| count != query.identifiers.len())

@@ -78,3 +78,19 @@ async fn queries_and_health_checks_proceed_while_a_batch_blocks_its_thread() {
     });
     assert_eq!(reply.status, 200);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the query thread rejects the request")]
+async fn known_issue_an_unauthenticated_request_takes_time_of_the_query_thread() {
+    let node = TestNode::start_member().await;
+    assert_query_succeeds(&node).await;
+    let query_thread = node.backend.query_thread.lock().unwrap();
+    let body = create_query(json!({})).to_string();
+    let reply = node.send_with_token(ROUTE, Some("unknown"), &body).await;
+    assert_eq!(reply.status, 401);
+    let token_thread = node.backend.token_thread.lock().unwrap();
+    assert_ne!(
+        token_thread, query_thread,
+        "the query thread rejects the request"
+    );
+}
