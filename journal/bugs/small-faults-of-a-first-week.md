@@ -12,7 +12,4 @@
 
 **Cost.** Below 67 queries a second, the alert needs a higher share of refusals.
 
-**Not changed.**
-
-- `config check` does not check `runtime_dir`. Kubernetes runs it in an init container, whose mounts differ from the node's.
-- `import` gives a local time within a change of daylight saving time the offset from before it, so it can be an hour off. A rejection would keep a confirmed report out of every verdict, and fail the reruns of imported files.
+Two more were fixed later: [`config check` ignored `runtime_dir`](config-check-ignores-runtime-directory.md), and `import` [guessed an offset](time-within-offset-change.md).

@@ -216,6 +216,20 @@ pub fn encode_document<T: Document>(content: &T) -> Zeroizing<Vec<u8>> {
     Zeroizing::new(bytes)
 }
 
+/// Fails unless `directory`, or its nearest ancestor if it does not exist, is on a tmpfs.
+pub fn check_on_tmpfs(directory: &Path) -> Result<(), ConfigError> {
+    let path =
+        std::path::absolute(directory).map_err(ConfigError::wrap_io("inspect", directory))?;
+    let existing = path.ancestors().find(|path| path.exists()).unwrap_or(&path);
+    let status = rustix::fs::statfs(existing)
+        .map_err(|error| ConfigError::wrap_io("inspect", existing)(error.into()))?;
+    if status.f_type == libc::TMPFS_MAGIC as rustix::fs::FsWord {
+        return Ok(());
+    }
+    let reason = "the directory is not on a tmpfs, so it could be restored together with data_dir";
+    Err(ConfigError::describe_malformed(directory, reason))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -25,7 +25,8 @@ pub struct ServerCertificate {
 }
 
 impl ServerCertificate {
-    pub(crate) fn new(identity: TlsIdentity) -> Result<Self, rustls::Error> {
+    /// Fails if the key of `identity` does not match its leaf.
+    pub fn new(identity: TlsIdentity) -> Result<Self, rustls::Error> {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let current = RwLock::new(load_key(identity, &provider)?);

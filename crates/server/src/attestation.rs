@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use nilhaven_attestation::RecoveryWait;
-use nilhaven_config::files::create_private_directory;
+use nilhaven_config::files::{check_on_tmpfs, create_private_directory};
 use nilhaven_protocol::message::list_nodes;
 use rustix::process::geteuid;
 
@@ -52,12 +52,9 @@ fn prepare_directory(directory: &Path, requires_tmpfs: bool) -> anyhow::Result<(
         "{} is not a directory that only this user can write to",
         directory.display()
     );
-    ensure!(
-        !requires_tmpfs
-            || rustix::fs::statfs(directory)?.f_type == libc::TMPFS_MAGIC as rustix::fs::FsWord,
-        "{} is not on a tmpfs, so it could be restored together with data_dir",
-        directory.display()
-    );
+    if requires_tmpfs {
+        check_on_tmpfs(directory)?;
+    }
     Ok(())
 }
 

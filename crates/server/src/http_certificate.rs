@@ -1,6 +1,7 @@
 //! Reloads the certificate of the HTTP API and its trust in clients when their files change or on SIGHUP, and reports its expiry.
 //!
-//! Only SIGHUP shows that the files are complete. Any other reload keeps the lists and issuers that they lack.
+//! Only SIGHUP shows that the files are complete. Any other reload keeps the revocation lists that they lack,
+//! and for [`COMPLETION_PERIOD`] the issuers of the server's certificate.
 
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
@@ -14,6 +15,8 @@ use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+/// A chain that has ended early for this long is not half written, but was shortened on purpose.
+const COMPLETION_PERIOD: Duration = Duration::from_secs(60);
 
 /// The inode, the size and the change time of each file of `http.tls`, if it exists.
 type FileVersions = Vec<Option<(u64, u64, i64, i64)>>;
@@ -24,7 +27,7 @@ enum Trigger {
     Signal,
     /// They have changed, and then stayed the same for an interval. An updated Kubernetes secret sends no signal.
     Change,
-    /// They are as in the last load, which is repeated if it has failed.
+    /// They are as in the last load, which is repeated if it has failed or its completed chain has expired.
     Retry,
 }
 
@@ -38,6 +41,8 @@ pub(crate) struct CertificateReloader {
     polled_versions: FileVersions,
     has_trust_failed: bool,
     has_certificate_failed: bool,
+    /// Since when the chain in use has certificates that its file lacks.
+    completed_since: Option<Instant>,
 }
 
 impl CertificateReloader {
@@ -51,6 +56,7 @@ impl CertificateReloader {
             polled_versions: versions,
             has_trust_failed: false,
             has_certificate_failed: false,
+            completed_since: None,
         })
     }
 
@@ -124,10 +130,17 @@ impl CertificateReloader {
     }
 
     async fn maintain_certificate(&mut self, certificate: &ServerCertificate, trigger: Trigger) {
-        if trigger == Trigger::Retry && !self.has_certificate_failed {
+        let has_completion_expired =
+            (self.completed_since).is_some_and(|start| start.elapsed() >= COMPLETION_PERIOD);
+        if trigger == Trigger::Retry && !self.has_certificate_failed && !has_completion_expired {
             return;
         }
-        let result = self.reload_files(certificate, trigger).await;
+        let may_be_partial = match trigger {
+            Trigger::Signal => false,
+            Trigger::Change => true,
+            Trigger::Retry => !has_completion_expired,
+        };
+        let result = self.reload_files(certificate, may_be_partial).await;
         self.has_certificate_failed = result.is_err();
         match result {
             Ok(not_after) => tracing::info!(%not_after, "reloaded the HTTP certificate"),
@@ -163,16 +176,18 @@ impl CertificateReloader {
 
     /// Returns the expiry time of the new certificate.
     async fn reload_files(
-        &self,
+        &mut self,
         certificate: &ServerCertificate,
-        trigger: Trigger,
+        may_be_partial: bool,
     ) -> anyhow::Result<Timestamp> {
         let http = self.http.clone();
         let identity = tokio::task::spawn_blocking(move || http.load_tls()).await??;
         let mut identity = identity.context("http.tls is not set")?;
-        if trigger != Trigger::Signal {
+        let written_count = identity.certificate_chain.len();
+        if may_be_partial {
             certificate.complete_chain(&mut identity.certificate_chain);
         }
+        let kept_count = identity.certificate_chain.len() - written_count;
         let validity = CertificateValidity::from_server_chain(&identity.certificate_chain);
         let now = Timestamp::now();
         ensure!(
@@ -185,6 +200,13 @@ impl CertificateReloader {
         certificate
             .set_identity(identity)
             .context("http.tls.private_key does not fit http.tls.certificate")?;
+        self.completed_since = (kept_count > 0).then(Instant::now);
+        if kept_count > 0 {
+            tracing::warn!(
+                kept_count,
+                "http.tls.certificate lacks earlier issuers, which stay in use for {COMPLETION_PERIOD:?} or until SIGHUP"
+            );
+        }
         Ok(validity.not_after)
     }
 }
@@ -215,5 +237,57 @@ fn report_validity(certificate: Option<&ServerCertificate>) {
         Some(warning) if validity.contains(now) => tracing::warn!("{warning}"),
         Some(warning) => tracing::error!("{warning}"),
         None => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+
+    use super::*;
+
+    fn create_certificate(
+        name: &str,
+        issuer: Option<&CertifiedIssuer<'static, KeyPair>>,
+    ) -> CertifiedIssuer<'static, KeyPair> {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let key = KeyPair::generate().unwrap();
+        match issuer {
+            Some(issuer) => CertifiedIssuer::signed_by(parameters, key, issuer).unwrap(),
+            None => CertifiedIssuer::self_signed(parameters, key).unwrap(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_certificate_that_was_removed_from_the_chain_stays_only_for_the_completion_period() {
+        let old_root = create_certificate("old root", None);
+        let cross_signed = create_certificate("new root", Some(&old_root));
+        let issuer = create_certificate("issuer", Some(&cross_signed));
+        let leaf = create_certificate("leaf", Some(&issuer));
+        let directory = tempfile::tempdir().unwrap();
+        let [chain_path, key_path] =
+            ["chain.pem", "key.pem"].map(|name| directory.path().join(name));
+        let blocks = [leaf.pem(), issuer.pem(), cross_signed.pem()];
+        std::fs::write(&chain_path, blocks.concat()).unwrap();
+        std::fs::write(&key_path, leaf.key().serialize_pem()).unwrap();
+        let section = format!(
+            "listen = '127.0.0.1:0'\napi_token = 'unused'\ntls = {{ certificate = {chain_path:?}, private_key = {key_path:?} }}"
+        );
+        let http: HttpSection = toml::from_str(&section).unwrap();
+        let certificate = ServerCertificate::new(http.load_tls().unwrap().unwrap()).unwrap();
+        let mut reloader = CertificateReloader::install(&http).unwrap();
+
+        std::fs::write(&chain_path, blocks[..2].concat()).unwrap();
+        for (delay, trigger, expected_count) in [
+            (Duration::ZERO, Trigger::Change, 3),
+            (COMPLETION_PERIOD - POLL_INTERVAL, Trigger::Retry, 3),
+            (POLL_INTERVAL, Trigger::Retry, 2),
+        ] {
+            tokio::time::advance(delay).await;
+            reloader.maintain_certificate(&certificate, trigger).await;
+            assert_eq!(certificate.get_chain().len(), expected_count, "{delay:?}");
+        }
     }
 }

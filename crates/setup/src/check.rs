@@ -8,8 +8,8 @@ use std::{
 
 use nilhaven_config::{
     AggregatorConfig, CertificateValidity, ConfigError, ManifestDirectory, MemberConfig,
-    NodeConfig, STORAGE_KEYS_FILE, TlsIdentity, find_node_certificate_warning, find_staged_share,
-    get_staged_share_path,
+    NodeConfig, STORAGE_KEYS_FILE, TlsIdentity, files::check_on_tmpfs,
+    find_node_certificate_warning, find_staged_share, get_staged_share_path,
 };
 use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
@@ -38,6 +38,14 @@ pub struct CheckReport {
 pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
     let config = NodeConfig::load(path)?;
     check_private_mode(path)?;
+    let (runtime_directory, is_local_cluster) = match &config {
+        NodeConfig::Member(config) => (&config.runtime_dir, config.local_cluster),
+        NodeConfig::Aggregator(config) => (&config.runtime_dir, config.local_cluster),
+    };
+    if let Some(directory) = runtime_directory.as_deref().filter(|_| !is_local_cluster) {
+        check_on_tmpfs(directory)
+            .map_err(|error| ConfigError::describe_setting("runtime_dir", error))?;
+    }
     let http = config.get_http();
     // This is no error: a node that clients cannot reach must still start, for its siblings and its peers.
     let mut validity_warning = None;

@@ -8,6 +8,7 @@ use webpki::{
     CertRevocationList, EndEntityCert, Error, KeyUsage, RevocationCheckDepth,
     RevocationOptionsBuilder, UnknownStatusPolicy, VerifiedPath,
 };
+use x509_parser::extensions::ParsedExtension;
 
 use crate::revocation_list::RevocationList;
 use crate::tls::PROVIDER;
@@ -105,7 +106,7 @@ impl ClientTrust {
     /// Returns for each certificate whether a list revokes it, or an issuer of it among the others.
     ///
     /// A chain file makes an intermediate CA an anchor, whose status no path checks. Both files are the
-    /// operator's, so names suffice.
+    /// operator's, so names suffice, unless the keys are known to differ.
     fn find_revoked_cas(&self, certificates: &[CertificateDer<'_>]) -> Vec<bool> {
         let parsed = Vec::from_iter(certificates.iter().map(|der| {
             (EndEntityCert::try_from(der).ok()).filter(|ca| ca.issuer() != ca.subject())
@@ -118,9 +119,9 @@ impl ClientTrust {
         }));
         let has_revoked_issuer = |ca: &EndEntityCert<'_>, is_revoked: &[bool]| {
             let issuers = (parsed.iter().zip(is_revoked)).filter(|(other, _)| {
-                other
-                    .as_ref()
-                    .is_some_and(|other| other.subject() == ca.issuer())
+                (other.as_ref()).is_some_and(|other| {
+                    other.subject() == ca.issuer() && !has_other_issuer_key(ca, other)
+                })
             });
             issuers.map(|(_, &is_revoked)| is_revoked).min() == Some(true)
         };
@@ -203,6 +204,34 @@ impl ClientTrust {
         (self.revocation_lists.iter().map(|list| &list.contents))
             .filter(move |list| list.issuer() == issuer)
     }
+}
+
+/// Returns whether `certificate` names another key identifier than that of `ca`, whose key does not verify it.
+/// Neither suffices: one key can have two identifiers, and the signature's algorithm may be unsupported.
+fn has_other_issuer_key(certificate: &EndEntityCert<'_>, ca: &EndEntityCert<'_>) -> bool {
+    let (certificate_der, ca_der) = (certificate.der(), ca.der());
+    let [Ok((_, parsed)), Ok((_, parsed_ca))] =
+        [&certificate_der, &ca_der].map(|der| x509_parser::parse_x509_certificate(der))
+    else {
+        return false;
+    };
+    let issuer_id =
+        (parsed.iter_extensions()).find_map(|extension| match extension.parsed_extension() {
+            ParsedExtension::AuthorityKeyIdentifier(authority) => authority.key_identifier.as_ref(),
+            _ => None,
+        });
+    let ca_id =
+        (parsed_ca.iter_extensions()).find_map(|extension| match extension.parsed_extension() {
+            ParsedExtension::SubjectKeyIdentifier(identifier) => Some(identifier),
+            _ => None,
+        });
+    let (message, signature) = (
+        parsed.tbs_certificate.as_ref(),
+        &parsed.signature_value.data,
+    );
+    (issuer_id.zip(ca_id)).is_some_and(|(issuer_id, ca_id)| issuer_id != ca_id)
+        && (PROVIDER.signature_verification_algorithms.all.iter())
+            .all(|&algorithm| ca.verify_signature(algorithm, message, signature).is_err())
 }
 
 fn is_signed_by_another_key(cause: &Error) -> bool {

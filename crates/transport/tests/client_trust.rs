@@ -20,6 +20,7 @@ fn create_parameters(name: &str, serial_number: u64) -> CertificateParams {
 
 fn create_authority(name: &str, serial_number: u64, issuer: Option<&Authority>) -> Authority {
     let mut parameters = create_parameters(name, serial_number);
+    parameters.use_authority_key_identifier_extension = true;
     parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     let key = KeyPair::generate().unwrap();
     match issuer {
@@ -169,6 +170,30 @@ fn no_prefix_of_the_files_ends_an_inherited_revocation() {
             assert_eq!(inherited_count, lists.len() - list_count);
             previous = trust;
         }
+    }
+}
+
+#[test]
+fn a_revoked_ca_does_not_revoke_the_cas_below_its_successor_with_the_same_name() {
+    let root = create_authority("root", 1, None);
+    let [revoked, reissued] = [2, 3].map(|serial| create_authority("middle", serial, Some(&root)));
+    let [old_issuer, new_issuer] = [("old", &revoked), ("new", &reissued)]
+        .map(|(name, middle)| create_authority(name, 4, Some(middle)));
+    let lists = [
+        create_list(&root, &[2]),
+        create_list(&old_issuer, &[]),
+        create_list(&new_issuer, &[]),
+    ];
+    let create_trust = |middles: &[&Authority]| {
+        let anchors = [&[&old_issuer, &new_issuer, &root], middles].concat();
+        let anchors = Vec::from_iter(anchors.iter().map(|ca| ca.der().clone()));
+        ClientTrust::new(&anchors, &lists).unwrap()
+    };
+    let mut reloaded = create_trust(&[]);
+    reloaded.inherit_revocations(&create_trust(&[&revoked]));
+    for trust in [reloaded, create_trust(&[&revoked, &reissued])] {
+        assert_eq!(find_fault(&trust, &[issue_leaf(&new_issuer, 9)]), None);
+        assert!(find_fault(&trust, &[issue_leaf(&old_issuer, 9)]).is_some());
     }
 }
 

@@ -52,6 +52,31 @@ fn keys_on_another_volume_than_the_data_get_no_warning() {
 }
 
 #[test]
+fn the_check_rejects_a_runtime_directory_that_is_not_on_a_tmpfs() {
+    let (root, consortium) = create_consortium(3);
+    for name in ["m00", "a0"] {
+        let directory = generate_node(root.path(), &consortium, name, 0).unwrap();
+        let path = directory.join("node.toml");
+        let settings = fs::read_to_string(&path).unwrap();
+        let check_with = |runtime_directory: &str| {
+            fs::write(
+                &path,
+                format!("runtime_dir = {runtime_directory:?}\n{settings}"),
+            )
+            .unwrap();
+            check_node(&path)
+        };
+        // The temporary directory may be on a tmpfs, and `/proc` never is.
+        let message = check_with("/proc/nilhaven").unwrap_err().to_string();
+        assert!(
+            message.contains("runtime_dir: /proc/nilhaven: the directory is not on a tmpfs"),
+            "{message}"
+        );
+        check_with("/dev/shm/nilhaven-absent/markers").unwrap();
+    }
+}
+
+#[test]
 fn a_generated_node_passes_the_check_and_holds_no_signing_key() {
     let (root, consortium) = create_consortium(3);
     let generate = |name, number| generate_node(root.path(), &consortium, name, number);
