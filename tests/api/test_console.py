@@ -434,8 +434,9 @@ def test_member_sees_refusals_but_not_who_is_absent(cluster, page):
 def test_refusals_do_not_outlast_a_verdict_of_the_same_second(cluster, page):
     def replace_samples(route):
         window = route.fetch().json()
-        idle = {"verdicts": 0, "refusals": {}}
-        latest = {"verdicts": verdict_count, "refusals": {"overloaded": 1}}
+        averages = dict.fromkeys(["p50_ms", "p99_ms", "mean_responders"])
+        idle = averages | {"verdicts": 0, "refusals": {}}
+        latest = averages | {"verdicts": verdict_count, "refusals": {"overloaded": 1}}
         route.fulfill(json=window | {"seconds": [latest] + [idle] * idle_s})
 
     verdict_count, idle_s = 1, 0
