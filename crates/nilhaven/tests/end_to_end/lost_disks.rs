@@ -417,6 +417,65 @@ fn restore_on_mismatched_old_disks_fails_without_waiting_for_its_retries() {
     }
 }
 
+/// Follows the steps of docs/operations.md. Nodes 0 and 2 have copies from before a loss, and node 1 one from after it.
+#[test]
+fn remedy_for_differing_old_copies_keeps_the_reports_of_each() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [backup, merged] = ["backup", "merged"].map(|name| directory.join(name));
+    let [backup, merged] = [&backup, &merged].map(|path| path.to_str().unwrap());
+    let restart_member = |destination, sources: [&str; 3]| {
+        cluster.kill_member(MEMBER);
+        for (node, source) in NODES.into_iter().zip(sources) {
+            swap_directory(&cluster, node, destination, source);
+            cluster.processes.start_node(node).unwrap();
+        }
+    };
+    let restore = |path| {
+        wait_until("every node votes in a store that is behind", || {
+            let stores = NODES.map(|node| get_store_status(&cluster, node));
+            let is_voter = |store: &Value| {
+                (store["role"] == "leader" || store["role"] == "follower")
+                    && store["generation_id"].is_string()
+                    && store["history"] == "behind"
+            };
+            (stores.iter().all(is_voter).then_some(())).ok_or(stores.clone())
+        });
+        run_command(&cluster, &["restore", path]).unwrap();
+    };
+    cluster.save_report(NODES[0], "in-backup", &["mule-1"]);
+    run_command(&cluster, &["backup", backup]).unwrap();
+    cluster.save_report(NODES[0], "in-first-copy", &["mule-2"]);
+    restart_member("first", ["empty"; 3]);
+    restore(backup);
+    cluster.save_report(NODES[0], "in-second-copy", &["mule-3"]);
+    restart_member("second", ["empty"; 3]);
+    restore(backup);
+
+    // The group forms without node 1's copy, since the copies' generations would otherwise decide which one differs.
+    restart_member("lost", ["first", "empty", "first"]);
+    wait_for_cause(&cluster, BEHIND);
+    let restart_node = |destination, source| {
+        cluster.processes.stop_node(NODES[1]).unwrap();
+        swap_directory(&cluster, NODES[1], destination, source);
+        cluster.processes.start_node(NODES[1]).unwrap();
+    };
+    restart_node("fetched", "second");
+    cluster.wait_for_log(NODES[1], "move its data directory aside");
+    let output = run_command(&cluster, &["restore", backup]).unwrap_err();
+    assert!(output.contains("data directory differs"), "{output}");
+
+    restart_node("aside", "empty");
+    restore(backup);
+    run_command(&cluster, &["backup", merged]).unwrap();
+    restart_member("restored", ["empty", "aside", "empty"]);
+    restore(merged);
+    for report_id in ["in-backup", "in-first-copy", "in-second-copy"] {
+        let path = format!("/v1/reports/{report_id}");
+        let report = cluster.send_until_available(NODES[0], "GET", &path, "");
+        assert_eq!(report.json["state"], "live", "{report:?}");
+    }
+}
+
 pub fn restore_onto_empty_disks(cluster: &TestCluster) {
     let directory = TestDirectory::create();
     let backup = directory.join("backup").display().to_string();

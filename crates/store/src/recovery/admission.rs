@@ -162,6 +162,7 @@ pub(crate) async fn admit_node(
                 }
                 return Ok(refusal);
             }
+            (replica.refused_nodes.0.lock()).remove(&raft_id.get_node());
             change_membership(replica, |membership| {
                 let predecessors = membership
                     .non_write_voter_ids()

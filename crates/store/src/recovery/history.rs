@@ -239,7 +239,9 @@ pub enum HistoryError {
     #[error(
         "the report store is behind, and this node's data directory differs from the other nodes' \
          without being current; restart the nodes on the real directories, or if those are lost, \
-         empty the older directories first"
+         stop this node, move its data directory aside, start it, and run `nilhaven restore BACKUP`; \
+         keep that directory, which may have reports that the others lack: \"Differing old copies\" \
+         in docs/operations.md says how to add them"
     )]
     Excluded,
     /// The group lacks the witness, and has refused this node, which has it.
