@@ -12,3 +12,4 @@ The inputs are equal and the right results differ, so only the operator can deci
 
 **Test.** `amendment_does_not_replace_a_row_with_other_content_from_a_source_file`. It replaces a test that demanded the guess.
 A row's own level was overwritten in the same way, which `restored_level_replaces_that_of_the_original_but_not_another_from_a_source_file` shows.
+The expected failure is `known_issue_restore_conflicts_with_an_older_row_from_a_source_file`.

@@ -13,7 +13,15 @@ On empty disks the purge would precede that report, so the restore omits a purge
 A purge and a report now have a [history](../design/report-provenance.md), and a restored renewal replaces a purge's tombstone, so the further read is gone.
 A followed backup also missed the retraction of a purged ID, which counted as an operation without an effect.
 
-**No fix exists** for a purge of release 0.6.0. Its tombstone and its line equal those of a retraction, which must be repeated.
+**Third fix.** A purge of release 0.6.0 has the line of a retraction. The restore of such a file now sends each as an *unmarked* purge. The member keeps and names an unexpired report that has a later revision or was saved after a loss,
+since only those can be renewals, and retracts any other. Among the files of a followed directory, a new amendment after such a line is kept and named too.
+The cost: if the line was a real retraction, that report counts until the operator retracts it. That takes a 0.6.0 backup and a member with an older, amended state of the report, and the exit status is 1.
 
-**Tests.** `restored_purge_spares_only_a_report_that_it_has_not_seen`, `restore_repeats_a_lost_purge_only_on_reports_that_were_not_renewed`, `renewal_under_a_lower_revision_outlasts_a_restored_purge_in_either_order`
+**What stays open.** An upgraded store has the tombstones of that release's purges, and lists them in its backups as retractions. They equal those of real ones, which are permanent and must be repeated on amended reports too.
+A marker on new tombstones would only move every earlier retraction into the conflict above, for good. The erasure needs a loss back to a state from before that purge, a renewal, and then the restore of the newer backup.
+A renewal that is restored from another backup after such a tombstone also counts as retracted.
+`known_issue_restored_purge_of_release_0_6_0_erases_a_renewed_report` shows it.
+
+**Tests.** `restored_purge_spares_only_a_report_that_it_has_not_seen`, `restore_repeats_a_lost_purge_only_on_reports_that_were_not_renewed`, `renewal_under_a_lower_revision_outlasts_a_restored_purge_in_either_order`,
+`retraction_of_release_0_6_0_spares_and_names_a_report_that_may_be_renewed`, `retraction_of_release_0_6_0_spares_only_a_new_amendment_in_a_later_file`
 and `retraction_of_a_purged_report_is_permanent_and_reaches_a_following_backup`.

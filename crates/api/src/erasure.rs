@@ -67,6 +67,22 @@ pub enum PurgeOrder {
 }
 
 impl PurgedRevision {
+    /// Returns the value for a retraction in a backup of release 0.6.0 or earlier, which may have been a purge.
+    pub fn create_unmarked(report_id: String) -> Self {
+        Self {
+            report_id,
+            revision: 0,
+            expires_at_ms: 0,
+            history: 0,
+            content_history: 0,
+        }
+    }
+
+    /// Returns whether this is from [`Self::create_unmarked`].
+    pub fn is_unmarked(&self) -> bool {
+        self.revision == 0
+    }
+
     /// Returns the write whose content the purge has erased.
     pub fn get_content_write(&self) -> ReportWrite {
         let (history, revision) = (self.content_history, self.revision);

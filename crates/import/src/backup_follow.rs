@@ -13,7 +13,9 @@ use std::{
     time::Duration,
 };
 
-use nilhaven_api::{AuditEntry, AuditPosition, ReportChanges, StatisticsRow};
+use nilhaven_api::{
+    AuditEntry, AuditPosition, HistoryState, ProblemCode, ReportChanges, StatisticsRow,
+};
 use nilhaven_client::Client;
 use nilhaven_crypto::storage::{DataKey, StorageKeys};
 
@@ -320,15 +322,33 @@ pub async fn follow_backup(
         audit_head: AuditPosition::default(),
         segment: None,
     };
+    let mut is_store_current = false;
     loop {
+        let was_store_current = std::mem::take(&mut is_store_current);
         match follower.save_changes(&mut on_event).await {
             Ok(true) => continue,
             Ok(false) => on_event(FollowEvent::Current),
             Err(error) if is_transient(&error) => on_event(FollowEvent::Retrying(&error)),
+            // Empty or old disks lack the approval, and the real ones may return. Only a refusal
+            // between two statuses of a current store is final.
+            Err(error) if is_approval_missing(&error) => {
+                let store = (client.get_status().await.ok()).and_then(|status| status.node.store);
+                is_store_current =
+                    store.is_some_and(|store| store.history == Some(HistoryState::Current));
+                if was_store_current && is_store_current {
+                    return Err(error);
+                }
+                on_event(FollowEvent::Retrying(&error));
+            }
             Err(error) => return Err(error),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+fn is_approval_missing(error: &ImportError) -> bool {
+    matches!(error, ImportError::Client(error)
+        if error.get_problem_code() == Some(ProblemCode::ApprovalRequired))
 }
 
 fn is_transient(error: &ImportError) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use nilhaven_api::{CONFIG_TOKEN_NAME, TokenBackup, TokenRestoreReceipt};
+use nilhaven_api::{CONFIG_TOKEN_NAME, TokenBackup, TokenList, TokenRestoreReceipt};
 use nilhaven_client::{Client, ClientError};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,16 @@ impl TokenLine {
             .tokens
             .retain(|token| token.name != CONFIG_TOKEN_NAME);
         client.restore_tokens(&backup).await.map(drop)
+    }
+
+    /// Returns whether only [`Self::restore_all_tokens`] may revoke `config`.
+    pub async fn may_revoke_config(&self, client: &Client) -> bool {
+        let has_revocation = |list: TokenList| {
+            (list.tokens.iter()).any(|token| token.name == CONFIG_TOKEN_NAME && token.revoked)
+        };
+        (self.api_tokens.tokens.iter())
+            .any(|token| token.name == CONFIG_TOKEN_NAME && token.revoked)
+            && !client.list_tokens().await.is_ok_and(has_revocation)
     }
 
     pub async fn restore_all_tokens(

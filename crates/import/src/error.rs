@@ -70,6 +70,8 @@ pub enum ImportError {
     UnsupportedBackupVersion(u32),
     #[error("the revocations of API tokens are not all restored; repeat the restore: {0}")]
     RestoreUnfinished(ClientError),
+    #[error("the reports are restored, but not the whole audit log; repeat the restore")]
+    AuditLogUnfinished(#[source] Box<ImportError>),
     #[error(
         "the reports are restored, but count only after `nilhaven accept-loss{option}` with an admin token: {error}"
     )]

@@ -35,6 +35,7 @@ const MAX_CONCURRENT_SUSPENSIONS: usize = 32;
 const SUMMARY_REJECTION_COUNT: usize = 5;
 const CONFLICT_CAUSE: &str = "report_id: a report with this ID and other content is already saved";
 const SUSPENSION_CAUSE: &str = "report_suspensions: no node can decrypt it, because it is damaged or of another member; empty the cell to flag the suspended identifiers again";
+const UNRESTORED_SUSPENSION_CAUSE: &str = "report_suspensions: a dispute suspends an identifier of this report, which this import would flag again; pass --rebuild at the member that exported it to keep the suspension, or empty the cell to flag the identifier";
 
 /// The files and the destination of one import.
 pub struct ImportJob {
@@ -227,6 +228,15 @@ async fn process_batch(
         (batch, rows)
     });
     let (batch, mut rows) = conversion.await.expect("the conversion panicked");
+    if !uploader.is_restore {
+        for (group, row) in batch.groups.iter().zip(&mut rows) {
+            if let Ok(parsed) = row
+                && group.parse_value(Field::Suspensions, |_| Ok(())) == Ok(Some(()))
+            {
+                (parsed.cause_if_new).get_or_insert_with(|| UNRESTORED_SUSPENSION_CAUSE.to_owned());
+            }
+        }
+    }
     reconcile_reports(uploader, &batch.groups, &mut rows).await?;
     let mut provenances = vec![Provenance::default(); rows.len()];
     if uploader.is_restore {

@@ -1,4 +1,4 @@
-//! The cells of an export that only `import --rebuild` reads.
+//! The cells of an export that only `import --rebuild` saves.
 
 use nilhaven_api::{EncryptedDisputes, Provenance};
 

@@ -153,7 +153,15 @@ pub async fn restore_backup(
             completed_count += count;
             on_progress(completed_count, plan.entry_count);
         };
-        let mut summary = attempt.write_contents(&store, on_entries).await?;
+        // A store that is behind takes no save, so it must not wait for a long audit log. But the
+        // tokens come last, and a revoked `config` must not be valid in the new history for that long.
+        let defers_audit_log = store.is_behind
+            && plan.list_files_with(LineKind::Audit).next().is_some()
+            && match &plan.token_line {
+                Some(token_line) => !token_line.may_revoke_config(client).await,
+                None => true,
+            };
+        let mut summary = (attempt.write_contents(&store, defers_audit_log, on_entries)).await?;
         let mut later = uploader.identify_store().await?;
         if later.is_behind && !store.is_behind {
             break;
@@ -165,7 +173,15 @@ pub async fn restore_backup(
         }
         if is_complete && store.is_behind {
             let result = accept_loss(&uploader.client, Some(store.id.clone())).await;
-            // The advised `accept-loss` does not read the backup, and so would leave `config` valid.
+            // The advised `accept-loss` does not read the backup, and so would omit the audit log and leave `config` valid.
+            if defers_audit_log && !matches!(result, Ok(false)) {
+                let audit_result = attempt.restore_audit_log().await;
+                summary.audit_log_skipped =
+                    !audit_result.map_err(|error| ImportError::AuditLogUnfinished(error.into()))?;
+                if result.is_ok() && uploader.identify_store().await?.is_behind {
+                    break;
+                }
+            }
             if let (Err(_), Some(token_line)) = (&result, &plan.token_line) {
                 (token_line.restore_all_tokens(client).await)
                     .map_err(ImportError::RestoreUnfinished)?;
@@ -253,6 +269,7 @@ impl RestoreAttempt<'_> {
     async fn write_contents(
         &self,
         store: &StoreIdentity,
+        omits_audit_log: bool,
         on_progress: impl FnMut(u64),
     ) -> Result<RestoreSummary, ImportError> {
         let client = &self.uploader.client;
@@ -261,7 +278,7 @@ impl RestoreAttempt<'_> {
         }
         // A suspension must precede its report.
         self.restore_disputes().await?;
-        let audit_files = self.plan.list_files_with(LineKind::Audit);
+        let restore_audit_log = async { Ok(omits_audit_log || self.restore_audit_log().await?) };
         let restore_levels = async {
             let summary = self.restore_reports(on_progress).await?;
             // Release 0.6.0 wrote a suspension into its report, which the dispute now corrects.
@@ -270,15 +287,21 @@ impl RestoreAttempt<'_> {
             if !store.is_behind && !store.is_replaced_by(&self.uploader.identify_store().await?) {
                 client.finish_restore(self.completion).await?;
             }
-            Ok(summary)
+            Ok::<_, ImportError>(summary)
         };
         let (mut summary, is_own_audit_log) =
-            futures::try_join!(restore_levels, restore_audit_entries(client, audit_files))?;
+            futures::try_join!(restore_levels, restore_audit_log)?;
         summary.outcome_conflicts = self.restore_statistics().await?;
         summary.audit_log_skipped = !is_own_audit_log;
         summary.disputes_skipped =
             self.omits_disputes && (self.plan.list_files_with(LineKind::Disputes).next()).is_some();
         Ok(summary)
+    }
+
+    /// Returns `false` if the log is another member's.
+    async fn restore_audit_log(&self) -> Result<bool, ImportError> {
+        let files = self.plan.list_files_with(LineKind::Audit);
+        restore_audit_entries(&self.uploader.client, files).await
     }
 
     async fn restore_reports(
@@ -320,7 +343,8 @@ impl RestoreAttempt<'_> {
         let uploader = self.uploader;
         let revisions: Arc<RevisionSelection> = self.plan.revisions.clone();
         let uses_proofs = uploader.accepts_proofs_of(file.header.token_proof_key.as_deref());
-        let parse_lines = move || parse_entries(&lines, &revisions, uses_proofs);
+        let version = file.header.version;
+        let parse_lines = move || parse_entries(&lines, version, &revisions, uses_proofs);
         let Entries {
             reports,
             token_proofs,

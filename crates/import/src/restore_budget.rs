@@ -38,7 +38,12 @@ pub(crate) fn check_import_budget(
     for file in files {
         let mut reader = BackupReader::open(file)?;
         while let Some(lines) = reader.read_batch(&[LineKind::Report, LineKind::Retraction])? {
-            let entries = parse_entries(&lines, &plan.revisions, uses_proofs(file))?;
+            let entries = parse_entries(
+                &lines,
+                file.header.version,
+                &plan.revisions,
+                uses_proofs(file),
+            )?;
             required_count += count_evaluations(uploader, &entries) as u64;
         }
     }

@@ -1,8 +1,8 @@
 //! Converts the lines of a backup to the reports and retractions that a restore sends.
 
 use nilhaven_api::{
-    FieldError, NormalizedIdentifier, Provenance, ReportOutcome, ReportRequest, Role, Rules,
-    ServiceLevel, ValidReport, check_identifier_count, limits::MAX_REPORT_IDENTIFIERS,
+    FieldError, NormalizedIdentifier, Provenance, PurgedRevision, ReportOutcome, ReportRequest,
+    Role, Rules, ServiceLevel, ValidReport, check_identifier_count, limits::MAX_REPORT_IDENTIFIERS,
     normalize_identifiers, validate_report_id,
 };
 use nilhaven_crypto::token_proof::PROOF_BYTES;
@@ -10,7 +10,7 @@ use nilhaven_crypto::token_proof::PROOF_BYTES;
 use crate::{
     ImportError,
     backup_file::{Entry, Line, create_damage_error},
-    restore_revisions::{RevisionSelection, Selection},
+    restore_revisions::{PROVENANCE_VERSION, RevisionSelection, Selection},
     upload::TokenProof,
 };
 
@@ -23,7 +23,7 @@ pub(crate) struct Entries {
     /// One for each report.
     pub token_proofs: Vec<TokenProof>,
     pub retracted_ids: Vec<String>,
-    pub purges: Vec<nilhaven_api::PurgedRevision>,
+    pub purges: Vec<PurgedRevision>,
     /// The reports that are left out, because another line replaces them.
     pub omitted: Vec<(String, ReportOutcome)>,
     pub levels: Vec<ServiceLevel>,
@@ -32,6 +32,7 @@ pub(crate) struct Entries {
 /// `uses_proofs` is whether the member accepts the token proofs of the lines.
 pub(crate) fn parse_entries(
     lines: &[Line],
+    backup_version: u32,
     revisions: &RevisionSelection,
     uses_proofs: bool,
 ) -> Result<Entries, ImportError> {
@@ -65,9 +66,15 @@ pub(crate) fn parse_entries(
                 });
                 entries.reports.push(report);
             }),
-            Ok(Entry::Retracted(id)) => {
-                validate_report_id(&id).map(|()| entries.retracted_ids.push(id))
-            }
+            Ok(Entry::Retracted(id)) => validate_report_id(&id).map(|()| {
+                if backup_version >= PROVENANCE_VERSION {
+                    entries.retracted_ids.push(id);
+                } else if revisions.is_amended_after_retraction(&id) {
+                    entries.omitted.push((id, ReportOutcome::Conflict));
+                } else {
+                    entries.purges.push(PurgedRevision::create_unmarked(id));
+                }
+            }),
             Ok(Entry::Purged(purge)) => {
                 validate_report_id(&purge.report_id).map(|()| entries.purges.push(purge))
             }
@@ -141,6 +148,7 @@ mod tests {
             }});
             let result = parse_entries(
                 &[(2, line.to_string().into_bytes())],
+                3,
                 &Default::default(),
                 false,
             );
@@ -166,7 +174,7 @@ mod tests {
                 "token_proof": "00".repeat(proof_count * PROOF_BYTES),
             }});
             let lines = [(2, line.to_string().into_bytes())];
-            let entries = parse_entries(&lines, &Default::default(), true).unwrap();
+            let entries = parse_entries(&lines, 4, &Default::default(), true).unwrap();
             assert_eq!(entries.token_proofs[0].unproven_count, expected, "{line}");
             assert_eq!(entries.reports[0].identifiers[0].value(), value);
         }

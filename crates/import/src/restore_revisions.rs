@@ -3,7 +3,7 @@
 //! Revisions rise only within one history. After a loss, a later file can have a lower or equal one,
 //! which is either left from before the loss or a new write. A new write replaces the lost revisions.
 //! A line's [`nilhaven_api::Provenance`] tells which it is. The files of release 0.6.0 have none:
-//! if they cannot show that a line amends the same report, the replaced revision is a conflict.
+//! if they cannot show that a line amends the same report, the one that is left out is a conflict.
 
 use foldhash::HashMap;
 use nilhaven_api::{
@@ -13,8 +13,8 @@ use serde::Serialize;
 
 use crate::{backup_file::Entry, backup_levels::BackupReport, restore_entries::validate_report};
 
-/// The first backup version whose lines have a provenance.
-const PROVENANCE_VERSION: u32 = 4;
+/// The first backup version whose lines have a provenance, and tell a purge from a retraction.
+pub(crate) const PROVENANCE_VERSION: u32 = 4;
 
 /// A hash of a report ID or a query ID.
 type Key = [u8; 16];
@@ -102,6 +102,15 @@ struct Versions {
     /// The distinct versions of one key so far.
     known: Vec<Version>,
     conflicts: Vec<Version>,
+    unmarked_retraction: Option<UnmarkedRetraction>,
+}
+
+/// What follows the last retraction in a file of release 0.6.0, which may have been a purge.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum UnmarkedRetraction {
+    Final,
+    /// A loss has undone it, and a later file has a new amendment.
+    Amended,
 }
 
 impl Versions {
@@ -116,6 +125,12 @@ impl Versions {
         };
         if !self.known.contains(&version) {
             self.known.push(version);
+            if is_selected
+                && version.revision > FIRST_REVISION
+                && let Some(retraction) = &mut self.unmarked_retraction
+            {
+                *retraction = UnmarkedRetraction::Amended;
+            }
         }
         self.conflicts.extend(conflict);
         let replaced = match is_selected {
@@ -170,6 +185,10 @@ impl Versions {
         let may_be_new = !is_known && (revision > FIRST_REVISION || has_rival);
         // Without a rival, it may come from a backup or a disk that is older than the files.
         let is_conflict = may_be_new && (revision == FIRST_REVISION || !has_rival);
+        // It may also be another report that has reused the ID.
+        if !may_be_new && !is_known && selected.content_checksum != write.content_checksum {
+            return (false, Some(write.version));
+        }
         (may_be_new, is_conflict.then_some(selected.version))
     }
 
@@ -233,12 +252,25 @@ impl RevisionSelection {
         {
             versions.add_purge(purge);
         }
+        if let Entry::Retracted(report_id) = entry
+            && let Some(versions) = self.versions.get_mut(&compute_report_key(report_id))
+        {
+            versions.unmarked_retraction =
+                (backup_version < PROVENANCE_VERSION).then_some(UnmarkedRetraction::Final);
+        }
         let has_history = backup_version >= PROVENANCE_VERSION || self.is_unordered;
         visit_writes(entry, |key, _, create_write| {
             if let Some(versions) = self.versions.get_mut(&key) {
                 versions.add_write(create_write(has_history));
             }
         });
+    }
+
+    /// Returns whether the retractions of `report_id` in the files of release 0.6.0 may be purges that a renewal has followed.
+    pub fn is_amended_after_retraction(&self, report_id: &str) -> bool {
+        (self.versions.get(&compute_report_key(report_id))).is_some_and(|versions| {
+            versions.unmarked_retraction == Some(UnmarkedRetraction::Amended)
+        })
     }
 
     pub fn classify_report(&self, entry: &BackupReport) -> Selection {
@@ -349,7 +381,8 @@ mod tests {
             ("1a 2b 3c", "3c", None),
             ("1a 2b 3c 1a", "3c", None),
             ("1a 2b 3c 2b", "3c", None),
-            ("3c 1a 1a", "3c", None),
+            ("3c 1a 1a", "3c", Some("1a")),
+            ("3a 1a", "3a", None),
             ("1a 2b 3c 1a 2d", "2d", None),
             ("1a 2b 2d", "2d", None),
             ("1a 2b 1d", "1d", Some("2b")),

@@ -118,7 +118,7 @@ pub(super) fn build_schemas() -> Value {
     });
     let purge = json!({
         "report_id": reference_schema("ReportId"),
-        "revision": describe_type("integer", "That of the report's last save or amendment. A restore spares a later one."),
+        "revision": describe_type("integer", "That of the report's last save or amendment. A restore spares a later one. 0 stands for a retraction in a backup of release 0.6.0, which may have been a purge."),
         "expires_at_ms": describe_type("integer", "The expiry of that revision, as a Unix time."),
         "history": describe_type("integer", "The number of losses before the purge. A restore spares a write from after a further one."),
         "content_history": describe_type("integer", "The number of losses before that revision."),

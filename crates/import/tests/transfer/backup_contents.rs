@@ -100,7 +100,9 @@ async fn restore_audit_entries(
     while member.lock().defers_audit_restore {
         tokio::time::sleep(std::time::Duration::from_millis(5)).await;
     }
-    let log = &mut member.lock().contents.audit_log;
+    let member = &mut *member.lock();
+    (member.behind_states_at_audit_restores).push(member.is_behind);
+    let log = &mut member.contents.audit_log;
     restore.entries.retain(|entry| !log.contains(entry));
     log.extend(restore.entries);
     Json(AuditRestoreReceipt { restored: true })
@@ -238,6 +240,42 @@ async fn a_current_member_counts_again_before_its_audit_log_is_restored() {
     let result = tokio::time::timeout(std::time::Duration::from_secs(60), restore).await;
     (result.expect("the completion waits for the audit log")).unwrap();
     assert_eq!(member.lock().contents, expected.lock().contents);
+}
+
+#[tokio::test]
+async fn a_member_that_is_behind_takes_saves_before_its_audit_log_unless_config_stays_valid() {
+    let (directory, (source, expected)) = (TempDir::new().unwrap(), start_filled_member().await);
+    let path = write_file(&source, &directory, BackupEncryption::Plaintext).await;
+    let text = fs::read_to_string(&path).unwrap();
+    let (lines, _checksum) = text.split_once(r#"{"blake3""#).unwrap();
+    let (header, entries) = lines.split_once('\n').unwrap();
+    let header = header.replace(r#""has_tokens":false"#, r#""has_tokens":true"#);
+    for (revokes_config, is_config_revoked, fails_after_acceptance, expected_is_behind) in [
+        (false, false, false, false),
+        (false, false, true, false),
+        (true, true, false, false),
+        (true, false, false, true),
+    ] {
+        let token = serde_json::json!({
+            "name": "config", "scopes": ["admin"], "revoked": revokes_config, "hash": "0".repeat(64),
+        });
+        let tokens = serde_json::json!({"api_tokens": {"owner": "", "tokens": [token]}});
+        let lines = format!("{header}\n{tokens}\n{entries}");
+        let checksum = serde_json::json!({"blake3": blake3::hash(lines.as_bytes()).to_string()});
+        fs::write(&path, format!("{lines}{checksum}\n")).unwrap();
+        let (client, member) = start_member().await;
+        *member.lock() = Member {
+            is_behind: true,
+            is_config_revoked,
+            fails_after_acceptance,
+            ..Member::default()
+        };
+        let result = restore_backup(&client, &path, None, 2, |_, _| {}).await;
+        assert_eq!(result.is_err(), fails_after_acceptance, "{result:?}");
+        let member = member.lock();
+        assert_eq!(member.behind_states_at_audit_restores, [expected_is_behind]);
+        assert_eq!(member.contents, expected.lock().contents);
+    }
 }
 
 #[tokio::test]

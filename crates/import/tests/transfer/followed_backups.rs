@@ -1,12 +1,16 @@
 //! `follow_backup` at a member that has lost reports.
 
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::round_trips::create_report;
 use super::*;
 
 /// The log of each store has one position, and no changes.
-pub async fn list_changes(State(member): State<SharedMember>, uri: Uri) -> Json<Value> {
+pub async fn list_changes(State(member): State<SharedMember>, uri: Uri) -> Response {
+    if member.lock().lacks_approval {
+        let problem = Problem::new(ProblemCode::ApprovalRequired, "");
+        return (StatusCode::FORBIDDEN, Json(problem)).into_response();
+    }
     let position = format!("store-{}", member.lock().store_number);
     Json(json!({
         "contiguous": uri.query().unwrap_or_default().contains(&position),
@@ -14,6 +18,7 @@ pub async fn list_changes(State(member): State<SharedMember>, uri: Uri) -> Json<
         "disputes": [], "statistics": [],
         "page": {"reports": [], "retracted_ids": [], "next_after": null},
     }))
+    .into_response()
 }
 
 /// Gives the member a new store that has only `report_id`.
@@ -77,4 +82,30 @@ async fn follower_refuses_the_directory_of_another_member() {
         matches!(result, Err(ImportError::BackupHasMissingReport { .. })),
         "{result:?}"
     );
+}
+
+#[tokio::test]
+async fn follower_ends_for_a_missing_approval_only_at_a_current_store() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    *member.lock() = Member {
+        is_behind: true,
+        lacks_approval: true,
+        ..Member::default()
+    };
+    let mut was_current = false;
+    let on_event = |event: FollowEvent| {
+        let member = &mut *member.lock();
+        match event {
+            // The nodes return on their real disks, which have the approval.
+            FollowEvent::Retrying(_) if member.is_behind => {
+                (member.is_behind, member.lacks_approval) = (false, false);
+            }
+            FollowEvent::Current => (was_current, member.lacks_approval) = (true, true),
+            _ => {}
+        }
+    };
+    let encryption = BackupEncryption::Plaintext;
+    let Err(error) = follow_backup(&client, directory.path(), encryption, on_event).await;
+    assert!(was_current, "the follower has ended on the empty store");
+    assert!(error.to_string().contains("approval_required"), "{error}");
 }

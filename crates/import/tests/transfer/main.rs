@@ -55,6 +55,12 @@ struct Member {
     is_restore_unfinished: bool,
     /// Whether a restore of audit entries waits for `POST /v1/restore-completions`.
     defers_audit_restore: bool,
+    /// `is_behind` at each restore of audit entries.
+    behind_states_at_audit_restores: Vec<bool>,
+    /// Whether `GET /v1/tokens` lists `config` as revoked.
+    is_config_revoked: bool,
+    /// Whether `GET /v1/report-changes` gets `approval_required`.
+    lacks_approval: bool,
     /// The first identifier of each report of each batch.
     sent_devices: Vec<String>,
     /// Each restore of disputes waits at it.
@@ -187,8 +193,9 @@ async fn restore_retractions(
     State(member): State<SharedMember>,
     Json(restore): Json<nilhaven_api::RetractionRestore>,
 ) -> Json<nilhaven_api::RetractionRestoreReceipt> {
-    let retracted = restore.report_ids.len() as u64;
-    let tombstones = restore.report_ids.into_iter().map(|id| (id, None));
+    let retracted = (restore.report_ids.len() + restore.purges.len()) as u64;
+    let purged_ids = restore.purges.into_iter().map(|purge| purge.report_id);
+    let tombstones = (restore.report_ids.into_iter().chain(purged_ids)).map(|id| (id, None));
     member.lock().reports.extend(tombstones);
     Json(nilhaven_api::RetractionRestoreReceipt {
         retracted,
@@ -205,6 +212,16 @@ async fn restore_tokens(
     let report_count = member.reports.len();
     member.token_restores.push((names, report_count));
     Json(TokenRestoreReceipt::default())
+}
+
+async fn list_tokens(State(member): State<SharedMember>) -> Json<TokenList> {
+    let tokens = vec![TokenInfo {
+        name: CONFIG_TOKEN_NAME.to_owned(),
+        scopes: vec![Scope::Admin],
+        revoked: member.lock().is_config_revoked,
+        expires_at: None,
+    }];
+    Json(TokenList { tokens })
 }
 
 async fn get_status(State(member): State<SharedMember>) -> Json<Status> {
@@ -326,6 +343,7 @@ async fn start_member() -> (Client, SharedMember) {
             "/v1/reports/{report_id}",
             delete(retract_report).get(get_report),
         )
+        .route("/v1/tokens", get(list_tokens))
         .route("/v1/token-backup", post(restore_tokens).get(Json(tokens)))
         .with_state(member.clone());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -240,3 +240,39 @@ async fn a_current_member_counts_only_after_the_last_report() {
         assert_eq!(member.lock().is_restore_unfinished, failing_id.is_some());
     }
 }
+
+#[tokio::test]
+async fn files_of_release_0_6_0_name_a_later_report_whose_id_an_amended_one_has() {
+    let files = [
+        ("0", vec![create_report_line("b", "other", 1)]),
+        ("0", vec![create_report_line("a", "amended", 2)]),
+        ("1", vec![create_report_line("a", "reused", 1)]),
+    ];
+    let (directory, (client, _member)) = (write_directory(3, &files), start_member().await);
+    let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
+    assert_eq!(summary.unwrap().first_conflicts, ["a"]);
+}
+
+#[tokio::test]
+async fn retraction_of_release_0_6_0_spares_only_a_new_amendment_in_a_later_file() {
+    let retraction = json!({"retracted": "a"});
+    let [expired, renewal] =
+        ["expired", "renewed"].map(|device| create_report_line("a", device, 2));
+    for (version, later_lines, is_renewed) in [
+        (3, vec![&renewal], true),
+        (3, vec![&expired], false),
+        (3, vec![&renewal, &retraction], false),
+        (4, vec![&renewal], false),
+    ] {
+        let lines = [&expired, &retraction].into_iter().chain(later_lines);
+        let files = Vec::from_iter(lines.map(|line| ("0", vec![line.clone()])));
+        let (directory, (client, member)) =
+            (write_directory(version, &files), start_member().await);
+        let summary = restore_backup(&client, directory.path(), None, 2, |_, _| {}).await;
+        let conflicts = summary.unwrap().first_conflicts;
+        assert_eq!(conflicts, Vec::from_iter(is_renewed.then_some("a")));
+        let device = (member.lock().reports["a"].clone())
+            .map(|mut report| report.identifiers.remove(0).value);
+        assert_eq!(device.as_deref(), is_renewed.then_some("renewed"));
+    }
+}

@@ -223,6 +223,27 @@ async fn a_rebuild_restores_suspensions_concurrently() {
 }
 
 #[tokio::test]
+async fn an_import_without_rebuild_rejects_a_suspended_report_that_the_member_lacks() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let saved = create_report("saved", IdentifierType::Device, "d-1");
+    (member.lock().reports).insert("saved".to_owned(), Some(saved));
+    let job = ImportJob::new(&directory.path().join("input.csv"), "m00".to_owned());
+    let rows = "report_id,type,value,category,confirmed_at,report_suspensions\n\
+        saved,device,d-1,other,2024-01-05T00:00:00Z,key:page\n\
+        suspended,device,d-2,other,2024-01-05T00:00:00Z,key:page\n\
+        live,device,d-3,other,2024-01-05T00:00:00Z,\n";
+    fs::write(&job.input_path, rows).unwrap();
+    let summary = run_job(&client, &job).await.unwrap();
+    assert!(member.lock().reports.keys().eq(["live", "saved"]));
+    assert_eq!((summary.reports.duplicates, summary.rejected_rows), (1, 1));
+    let rejection = summary.first_rejections[0].to_string();
+    assert!(
+        rejection.starts_with("line 3: report_suspensions:") && rejection.contains("--rebuild"),
+        "{rejection}"
+    );
+}
+
+#[tokio::test]
 async fn only_a_rebuild_saves_the_revisions_of_an_export() {
     let (client, member) = start_member().await;
     let report = ReportRequest {

@@ -63,7 +63,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
 fn warn_of_suspensions(summary: ExportSummary) {
     if summary.suspended_count > 0 {
         eprintln!(
-            "warning: disputes suspend identifiers in {} of the reports; only `nilhaven import --rebuild` at this member keeps that, and any other import of this export flags them",
+            "warning: disputes suspend identifiers in {} of the reports; only `nilhaven import --rebuild` at this member keeps that, and any other import rejects those reports",
             summary.suspended_count
         );
     }

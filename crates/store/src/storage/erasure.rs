@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
-use nilhaven_api::{PurgeOrder, PurgedRevision};
+use nilhaven_api::{FIRST_REVISION, PurgeOrder, PurgedRevision};
 use nilhaven_crypto::storage::{SearchKey, StorageKeyId};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +101,9 @@ impl Transaction<'_> {
 
     /// Applies [`crate::raft_types::Operation::RestorePurge`], with the outcomes of [`Self::purge_report`] or a conflict.
     pub(super) fn restore_purge(&mut self, purge: &PurgedRevision) -> io::Result<Outcome> {
+        if purge.is_unmarked() {
+            return self.restore_unmarked_retraction(&purge.report_id);
+        }
         let Some(record) = self.read_record(&purge.report_id)? else {
             return self.erase_purged_report(purge);
         };
@@ -129,12 +132,28 @@ impl Transaction<'_> {
         }
     }
 
-    /// Like [`Self::retract_report`], for a report that has existed, even if only in a backup's history.
-    pub(super) fn retract_known_report(&mut self, report_id: &str) -> io::Result<()> {
-        if self.retract_report(report_id)? == RetractOutcome::Unknown {
-            self.write_tombstone(report_id, &Record::create_tombstone(true));
+    /// Repeats a retraction of release 0.6.0. It may have been a purge, so a report that may have been renewed since is a conflict.
+    fn restore_unmarked_retraction(&mut self, report_id: &str) -> io::Result<Outcome> {
+        if let Some(record) = self.read_record(report_id)?
+            && let Some(report) = &record.report
+            && record.state != ReportState::Expired
+        {
+            let write = self.read_writes(report, record.history)?.content;
+            if write.revision > FIRST_REVISION || write.history > 0 {
+                return Ok(Outcome::Save(SaveOutcome::Conflict));
+            }
         }
-        Ok(())
+        self.retract_known_report(report_id).map(Outcome::Retract)
+    }
+
+    /// Like [`Self::retract_report`], for a report that has existed, even if only in a backup's history.
+    pub(super) fn retract_known_report(&mut self, report_id: &str) -> io::Result<RetractOutcome> {
+        let outcome = self.retract_report(report_id)?;
+        if outcome != RetractOutcome::Unknown {
+            return Ok(outcome);
+        }
+        self.write_tombstone(report_id, &Record::create_tombstone(true));
+        Ok(RetractOutcome::Retracted)
     }
 
     /// Applies [`crate::raft_types::Operation::Purge`]. The outcome is `Applied(false)` if the report stays.

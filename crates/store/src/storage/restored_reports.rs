@@ -2,9 +2,12 @@
 //!
 //! Revisions rise only within one history, and an ID that a loss has freed can name another report.
 
+use std::cmp::Ordering;
 use std::io;
 
-use nilhaven_api::{FIRST_REVISION, Provenance, ReportDifference, ReportWrites, ValidReport};
+use nilhaven_api::{
+    FIRST_REVISION, Provenance, ReportDifference, ReportWrite, ReportWrites, ValidReport,
+};
 use serde::{Deserialize, Serialize};
 
 use super::amendment::ChecksumRow;
@@ -40,15 +43,19 @@ impl State {
             Some(report) => self.read_value(&create_checksum_key(&report.content.report_id))?,
             None => None,
         };
-        Ok(create_provenance(row, record.history))
+        let revision = amended.map_or(FIRST_REVISION, |report| report.content.revision);
+        Ok(create_provenance(row, record.history, revision))
     }
 }
 
-fn create_provenance(row: Option<ChecksumRow>, history: u32) -> Provenance {
+fn create_provenance(row: Option<ChecksumRow>, history: u32, revision: u64) -> Provenance {
+    // An amendment with the default provenance counts as one of release 0.6.0, which wrote no assumed row.
+    let is_later_release = history == 0 && row.is_some_and(|row| row.is_assumed);
+    let own_write = is_later_release.then_some(ReportWrite { history, revision });
     Provenance {
         original_checksum: row.and_then(ChecksumRow::get_certain_checksum),
         history,
-        content_write: row.and_then(|row| row.content_write),
+        content_write: row.and_then(|row| row.content_write).or(own_write),
     }
 }
 
@@ -57,6 +64,7 @@ impl Transaction<'_> {
         Ok(create_provenance(
             self.read_checksum(&saved.content.report_id)?,
             history,
+            saved.content.revision,
         ))
     }
 
@@ -157,7 +165,7 @@ impl Transaction<'_> {
         (self.progress.unfinished_restores).end_restores(completed_ids);
     }
 
-    /// Returns whether `restored` amends another report than `saved`, which was written in `saved_history`.
+    /// Returns whether `restored` may amend another report than `saved`, which was written in `saved_history`.
     pub(super) fn is_other_report(
         &self,
         (saved, saved_history): (&StoredReport, u32),
@@ -182,7 +190,14 @@ impl Transaction<'_> {
         {
             // That includes a row that a rebuild took from a source file, which may be newer than the backup.
             Some(is_same_report) => !is_same_report,
-            // Release 0.6.0 has amended `restored`, and a client has saved the ID after a loss.
+            // Release 0.6.0 has written `restored`. It recorded no loss and marked no change of the
+            // level, so a higher revision may be of another report, or have the earlier content.
+            None if provenance == Provenance::default() => match revision.cmp(&saved_revision) {
+                Ordering::Greater => !saved.has_same_content(restored),
+                Ordering::Less => saved_provenance == Provenance::default(),
+                Ordering::Equal => false,
+            },
+            // `restored` continues such a revision, and a client has saved the ID after a loss.
             None => is_first && saved_history > provenance.history && !is_extension(),
         };
         Ok(is_other_report)

@@ -650,6 +650,29 @@ async fn node_answers_lookups_only_under_a_lease_of_the_fence() {
     assert!(store.check_history_for_read().await.is_err());
 }
 
+/// See journal/bugs/restore-needs-every-committee.md. Committee 0 stores the witness, and another committee is down.
+#[tokio::test]
+#[should_panic(expected = "the restore needs every committee")]
+async fn known_issue_restore_fails_while_another_committee_is_down() {
+    let mut member = Member::start(1).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let (store, fence) = (member.group.get_store(0), TestFence::default());
+    publish_witnesses_at_gate(&member.group);
+    fence.connect_store(store);
+    let accept_loss = async {
+        loop {
+            match store.accept_loss(None).await {
+                Err(StoreError::Unavailable(_)) => tokio::task::yield_now().await,
+                result => break result,
+            }
+        }
+    };
+    let result = (tokio::time::timeout(Duration::from_secs(60), accept_loss).await).unwrap();
+    let is_unfenced = matches!(result, Err(StoreError::UnfencedHistory));
+    assert!(!is_unfenced, "the restore needs every committee");
+}
+
 /// Accepts a loss on other machines, which fails until the returned tags are stored.
 async fn start_history_elsewhere() -> BTreeSet<FenceTag> {
     let mut member = Member::start(1).await;

@@ -117,6 +117,7 @@ async fn purge_skips_every_report_until_a_restore_has_finished() {
     assert_ne!(machine.apply_operation(create_purge(1, PAST_MS)), SKIPPED);
 }
 
+/// The store has the tombstone from before its upgrade, and this release writes the backup.
 #[tokio::test]
 #[should_panic(expected = "the restored purge has erased the renewal")]
 async fn known_issue_restored_purge_of_release_0_6_0_erases_a_renewed_report() {

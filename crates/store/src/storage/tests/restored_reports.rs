@@ -218,10 +218,26 @@ fn create_flagging_revision(revision: u64, identifiers: &[u8]) -> StoredReport {
 
 #[tokio::test]
 async fn amendment_without_provenance_does_not_replace_a_report_that_reused_its_id() {
-    for (identifiers, expected) in [(&[3], SaveOutcome::Conflict), (&[1], SaveOutcome::Amended)] {
+    let mut source = create_member(0, &[]).await;
+    source.apply_operation(create_legacy_restore(2, &[1]));
+    source.apply_operation(Operation::Amend(create_flagging_revision(3, &[1, 2])));
+    for (restore, identifiers, expected) in [
+        (
+            create_legacy_restore(2, &[1, 2]),
+            &[3],
+            SaveOutcome::Conflict,
+        ),
+        (
+            create_legacy_restore(2, &[1, 2]),
+            &[1],
+            SaveOutcome::Conflict,
+        ),
+        // This release has written the amendment, and does not know the first revision.
+        (back_up(&source), &[3], SaveOutcome::Conflict),
+        (back_up(&source), &[1], SaveOutcome::Amended),
+    ] {
         let mut member = create_member(1, &[]).await;
         member.apply_operation(Operation::Save(create_flagging_revision(1, identifiers)));
-        let restore = Operation::Restore(create_flagging_revision(2, &[1, 2]).into());
         assert_eq!(member.apply_operation(restore), Outcome::Save(expected));
     }
 }
@@ -345,5 +361,124 @@ async fn known_issue_save_confirms_a_guess_of_an_identifier_that_an_amendment_er
     assert_eq!(
         erased, other,
         "a save tells the erased identifier from another"
+    );
+}
+
+/// Returns the operation that restores a line of a backup of release 0.6.0.
+fn create_legacy_restore(revision: u64, identifiers: &[u8]) -> Operation {
+    Operation::Restore(create_flagging_revision(revision, identifiers).into())
+}
+
+#[tokio::test]
+async fn amendment_of_release_0_6_0_replaces_no_other_content() {
+    use SaveOutcome::{Amended, Conflict, Duplicate};
+    for (saved_revision, saved_identifiers, expected) in [
+        (1, &[1, 2][..], Amended),
+        (2, &[1, 2], Amended),
+        (4, &[1, 2], Duplicate),
+        // A rebuild has saved a later state from a source file.
+        (1, &[1], Conflict),
+        // Another report has reused the ID after a loss under that release.
+        (1, &[3], Conflict),
+        (2, &[3], Conflict),
+        // The restored revision may be a change of the level, after the loss of this amendment.
+        (2, &[1], Conflict),
+        // The saved revision may be one, after the loss of the restored amendment.
+        (4, &[1], Conflict),
+    ] {
+        let mut member = create_member(1, &[]).await;
+        member.apply_operation(create_legacy_restore(saved_revision, saved_identifiers));
+        let before = member.list_records();
+        let outcome = member.apply_operation(create_legacy_restore(3, &[1, 2]));
+        let case = format!("{saved_revision} {saved_identifiers:?}");
+        assert_eq!(outcome, Outcome::Save(expected), "{case}");
+        assert_eq!(
+            member.list_records() == before,
+            expected != Amended,
+            "{case}"
+        );
+    }
+}
+
+/// Release 0.6.0 has changed the level, and so has left no checksum of the first revision.
+#[tokio::test]
+async fn later_amendment_of_a_revision_of_release_0_6_0_replaces_it() {
+    let mut source = create_member(0, &[]).await;
+    source.apply_operation(create_legacy_restore(2, &[1, 2]));
+    source.apply_operation(Operation::Amend(create_flagging_revision(3, &[3])));
+    let mut member = create_member(0, &[]).await;
+    for (operation, expected) in [
+        (create_legacy_restore(2, &[1, 2]), SaveOutcome::Created),
+        (back_up(&source), SaveOutcome::Amended),
+        (create_legacy_restore(2, &[1, 2]), SaveOutcome::Duplicate),
+    ] {
+        assert_eq!(member.apply_operation(operation), Outcome::Save(expected));
+    }
+    assert_eq!(member.list_records(), source.list_records());
+}
+
+#[tokio::test]
+async fn retraction_of_release_0_6_0_spares_and_names_a_report_that_may_be_renewed() {
+    for (history, writes, is_spared) in [
+        (0, &[][..], false),
+        (0, &[(1, 10)], false),
+        (0, &[(1, 10), (2, 0)], false),
+        (0, &[(1, 0), (2, 10)], true),
+        (1, &[(1, 0), (2, 10)], true),
+        (1, &[(1, 10)], true),
+    ] {
+        let mut member = create_member(history, writes).await;
+        let before = member.list_records();
+        let restore = Operation::RestorePurge(PurgedRevision::create_unmarked("a".to_owned()));
+        let outcome = member.apply_operation(restore);
+        if is_spared {
+            assert_eq!(outcome, Outcome::Save(SaveOutcome::Conflict), "{writes:?}");
+            assert_eq!(member.list_records(), before);
+            continue;
+        }
+        assert_eq!(outcome, Outcome::Retract(RetractOutcome::Retracted));
+        // The tombstone is that of a retraction.
+        let renewal = back_up(&create_member(2, &[(1, 0), (3, 12)]).await);
+        let outcome = member.apply_operation(renewal);
+        assert_eq!(outcome, Outcome::Save(SaveOutcome::Retracted));
+    }
+}
+
+/// See journal/bugs/rebuild-from-source-file-gives-false-conflict.md. The row has the content of revision 2.
+#[tokio::test]
+#[should_panic(expected = "the restore keeps the older row")]
+async fn known_issue_restore_conflicts_with_an_older_row_from_a_source_file() {
+    let source = create_member(0, &[(1, 10), (2, 11), (3, 12)]).await;
+    let mut member = create_member(1, &[]).await;
+    member.apply_operation(Operation::Restore(create_revision(1, 11).into()));
+    let outcome = member.apply_operation(back_up(&source));
+    let expected = Outcome::Save(SaveOutcome::Amended);
+    assert_eq!(outcome, expected, "the restore keeps the older row");
+}
+
+/// See journal/bugs/restore-guesses-order-of-old-backups.md. No loss separates the two backups.
+#[tokio::test]
+#[should_panic(expected = "the restore keeps the older revision")]
+async fn known_issue_amendment_of_release_0_6_0_conflicts_with_an_older_one() {
+    let mut member = create_member(1, &[]).await;
+    member.apply_operation(create_legacy_restore(2, &[1, 2]));
+    let outcome = member.apply_operation(create_legacy_restore(3, &[1]));
+    let expected = Outcome::Save(SaveOutcome::Amended);
+    assert_eq!(outcome, expected, "the restore keeps the older revision");
+}
+
+/// See journal/bugs/restore-guesses-order-of-old-backups.md. A loss under release 0.6.0 has undone revision 3.
+/// That release wrote a change of the level like this amendment with unchanged content.
+#[tokio::test]
+#[should_panic(expected = "the restore omits the lost amendment without a conflict")]
+async fn known_issue_level_change_of_release_0_6_0_hides_a_lost_second_amendment() {
+    let mut member = create_member(0, &[(1, 10), (2, 11)]).await;
+    let mut level_change = create_revision(4, 11);
+    level_change.content.level = Some(4);
+    member.apply_operation(Operation::Amend(level_change));
+    assert_ne!(
+        member.apply_operation(Operation::Restore(create_revision(3, 12).into())),
+        Outcome::Save(SaveOutcome::Duplicate),
+        "the restore omits the lost amendment without a conflict"
     );
 }
