@@ -19,15 +19,11 @@ With the leader killed and one slow follower, lookups resumed after 5 s.
 
 Saves were [fixed later](saves-time-out-on-slow-disks.md).
 
-**Cost.** A disk that stalls during a recovery delays it by 15 s instead of 5 s. Votes still time out after 3 s, so slower disks elect no leader.
+**Cost.** A disk that stalls during a recovery delays it by 15 s instead of 5 s.
 
 **Tests.** `leader_with_a_slow_disk_stays_while_most_disks_are_slow`, `election_that_needs_a_slow_disk_succeeds_without_a_new_generation`,
 `generation_starts_although_one_freeze_outlasts_the_freeze_timeout` and `write_that_is_as_slow_as_the_previous_one_is_not_overdue`.
 
 ## What stays open
 
-The independent tester of this fix, a model, found two gaps.
-
-- When the *leader's* disk becomes slow, at 2.3 s for a sync, about 20 saves of the first 6 to 10 s fail. That is not new.
-- After a restart of all nodes while most disks take 3.3 to 3.5 s, the store was not ready after 110 s, against about 60 s before. The likely cause is the [election among a generation's first voters](prepared-generation-needs-every-node.md),
-  whose votes time out after 3 s. Up to 2.8 s, it starts.
+Nothing. The independent tester of this fix, a model, found two gaps, which are fixed: [a restart on slower disks](restart-on-slow-disks.md), and [a leader whose disk becomes slow](slow-leader-fails-saves.md).

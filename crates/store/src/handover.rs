@@ -18,6 +18,7 @@ use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::{LogId, RaftId, Types};
 use crate::replica::{HEARTBEAT_INTERVAL_MS, MAX_QUORUM_ROUND_TRIP_MS, Replica};
+use crate::storage::write_monitor::{MAX_EXPECTED_WRITE_DURATION, WriteMonitor};
 use crate::store::Store;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -171,13 +172,23 @@ async fn find_fitter_voter(
             .filter(|(fitness, _)| fitness.has_working_disk))
         .count();
     let mut fitness = Fitness::measure(node, replica).with_links(links, MAX_QUORUM_ROUND_TRIP_MS);
-    if fast_disk_count * 2 <= node.group.len() {
-        fitness.has_working_disk = !writes.has_write_older_than(SLOW_MAJORITY_STALL_DURATION);
-    }
+    fitness.has_working_disk = !is_leader_disk_stalled(writes, node.group.len(), fast_disk_count);
     let successors = list_successors(node, replica, min_log_id);
     let candidates = (replies.into_iter()).filter(|(_, voter)| successors.contains(voter));
     let (best_fitness, successor) = candidates.max_by_key(|&(fitness, _)| fitness)?;
     (best_fitness.has_working_disk && best_fitness > fitness).then_some((successor, fitness))
+}
+
+fn is_leader_disk_stalled(
+    writes: &WriteMonitor,
+    group_size: usize,
+    fast_disk_count: usize,
+) -> bool {
+    writes.has_write_older_than(match fast_disk_count * 2 > group_size {
+        // A handover from a slow disk speeds up no save, and those that need its node wait for the election's syncs.
+        true => MAX_EXPECTED_WRITE_DURATION,
+        false => SLOW_MAJORITY_STALL_DURATION,
+    })
 }
 
 /// A `peer` that cannot report its links is assumed to have the same as the leader.
@@ -277,7 +288,7 @@ mod tests {
             .map(|node| get_replica(&group, node).storage.disk.writes.clone());
         let _timers = monitors.each_ref().map(|monitor| monitor.start_write());
         wait_until("the leader's write has stalled", || {
-            monitors[0].is_stalled()
+            monitors[0].has_write_older_than(MAX_EXPECTED_WRITE_DURATION)
         })
         .await;
         assert_eq!(find_successor(&group, leader).await, None);
@@ -287,6 +298,18 @@ mod tests {
             get_replica(&group, (leader + 2) % 3).raft.is_leader()
         })
         .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_write_beyond_the_longest_supported_sync_causes_a_handover() {
+        let writes = WriteMonitor::default();
+        let _timer = writes.start_write();
+        tokio::time::advance(SLOW_SYNC_DURATION).await;
+        assert!(!is_leader_disk_stalled(&writes, 3, 2));
+        assert!(!is_leader_disk_stalled(&writes, 5, 4));
+        tokio::time::advance(MAX_EXPECTED_WRITE_DURATION - SLOW_SYNC_DURATION).await;
+        assert!(is_leader_disk_stalled(&writes, 3, 2));
+        assert!(!is_leader_disk_stalled(&writes, 3, 1));
     }
 
     /// The saves outnumber the batches in flight, so some also wait in the queue.

@@ -46,6 +46,9 @@ pub(crate) const MAX_QUORUM_ROUND_TRIP_MS: u64 = ELECTION_TIMEOUT_MAX_MS / 2;
 /// After a candidate's own sync: the voters' syncs, the winner's, and the followers' of the result.
 /// The random part separates the next candidates by more than one sync.
 const DEFERRAL_IN_SYNCS: std::ops::Range<f64> = 3.0..6.0;
+/// From the resumption of a generation's followers to their first lease: the founder's three syncs,
+/// those of its election, and those of its first entries.
+const FOUNDING_SYNC_COUNT: u32 = 10;
 /// A successor syncs its vote and the election's result, each within 1 s, before its first heartbeat.
 const DEFERRAL_AFTER_TRANSFER: Duration = Duration::from_secs(2);
 /// A larger write amortizes its own commit.
@@ -77,7 +80,19 @@ pub(crate) struct Replica {
     pub leadership_transfers: Notify,
     pub refused_nodes: RefusedNodes,
     pacer: CommitPacer,
+    /// It is in the future while the first leader of a generation cannot be expected yet.
     last_leader_contact_ms: AtomicU64,
+}
+
+/// Returns how long slow disks can delay the first leader of a generation that `storage` has only prepared.
+/// The disk is idle meanwhile, so it stops counting as slow before that time has passed.
+fn get_founding_delay(storage: &Storage) -> Duration {
+    let vote_term = storage.log.get_vote().map(|vote| vote.leader_id.term);
+    let log_term = (storage.log.get_last_log_id()).map(|log_id| log_id.leader_id.term);
+    match vote_term.map_or(0, rules::get_generation) > log_term.map_or(0, rules::get_generation) {
+        true => storage.disk.writes.get_expected_duration() * FOUNDING_SYNC_COUNT,
+        false => Duration::ZERO,
+    }
 }
 
 impl Replica {
@@ -94,6 +109,7 @@ impl Replica {
             ..Default::default()
         };
         let config = Arc::new(config.validate().map_err(io::Error::other)?);
+        let founding_delay_ms = get_founding_delay(&storage).as_millis() as u64;
         let open_snapshots = Arc::<OpenSnapshots>::default();
         let network = RaftClient {
             links: node.links.clone(),
@@ -127,7 +143,7 @@ impl Replica {
                 Duration::from_millis(node.options.commit_interval_ms),
                 Instant::now(),
             ),
-            last_leader_contact_ms: AtomicU64::new(get_boot_time_ms()),
+            last_leader_contact_ms: AtomicU64::new(get_boot_time_ms() + founding_delay_ms),
         })
     }
 

@@ -20,9 +20,12 @@ use crate::raft_types::{RaftId, Types, Vote};
 use crate::replica::MAX_ELECTION_DELAY_MS;
 use crate::storage::log::LogStore;
 use crate::storage::snapshot::{Snapshot, SnapshotData};
+use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
 
 /// Pre-votes and handovers are soon outdated, and the next one waits for this one.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A voter may first finish other syncs. No later request waits for a vote, so a long timeout delays nothing.
+const VOTE_TIMEOUT: Duration = MAX_EXPECTED_WRITE_DURATION.saturating_mul(5);
 /// Allows for a slow disk. It applies to heartbeats too, and the next waits for the last: a leader
 /// that can send but not receive thus falls silent for long enough to be replaced.
 pub(super) const REPLICATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -91,9 +94,7 @@ impl RaftNetworkV2<Types> for RaftClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self
-            .call(RaftMessage::Vote(request), REPLICATION_TIMEOUT)
-            .await?)
+        Ok(self.call(RaftMessage::Vote(request), VOTE_TIMEOUT).await?)
     }
 
     async fn pre_vote(
@@ -127,5 +128,47 @@ impl RaftNetworkV2<Types> for RaftClient {
             closed = cancel => Err(closed.into()),
             result = send_snapshot(self, vote, snapshot) => result.map_err(|cause| Unreachable::new(&cause).into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::harness::{Group, wait_until};
+    use crate::raft_types::create_log_id;
+
+    #[tokio::test]
+    async fn vote_whose_sync_outlasts_the_replication_timeout_is_received() {
+        let group = Group::start(1).await;
+        let node = &group.get_store(0).inner.node;
+        let voter = node.get_replica().unwrap();
+        let log = voter.storage.log.clone();
+        let mut client = RaftClient {
+            links: node.links.clone(),
+            local: node.number,
+            log: log.clone(),
+            snapshots: Arc::default(),
+            target: voter.raft_id,
+        };
+        let (term, candidate) = (
+            log.get_vote().unwrap().leader_id.term + 9,
+            RaftId::new(1, 1),
+        );
+        let last_log_id = create_log_id(term - 1, candidate, 1 << 20);
+        let request = VoteRequest {
+            // A leader refuses any other candidate.
+            leadership_transfer_from: log.get_vote(),
+            ..VoteRequest::new(Vote::new(term, candidate), Some(last_log_id))
+        };
+        let stall_guard = voter.storage.disk.log_stall_lock.lock().await;
+        let end_stall = async move {
+            let vote_syncs = log.watch_vote_syncs();
+            wait_until("the vote's sync starts", || vote_syncs.borrow().is_none()).await;
+            tokio::time::sleep(REPLICATION_TIMEOUT + Duration::from_millis(300)).await;
+            drop(stall_guard);
+        };
+        let vote = client.vote(request, RPCOption::new(Duration::ZERO));
+        let (response, ()) = tokio::join!(vote, end_stall);
+        assert!(response.unwrap().vote_granted);
     }
 }

@@ -30,6 +30,27 @@ async fn generation_starts_although_one_freeze_outlasts_the_freeze_timeout() {
 }
 
 #[tokio::test]
+async fn node_with_a_slow_disk_awaits_the_founder_of_its_prepared_generation() {
+    let group = Group::start(1).await;
+    let node = get_node(&group, 0);
+    let mut storage = node.get_replica().unwrap().storage.clone();
+    let frozen = freeze_nodes(node, &node.group).await.unwrap();
+    let plan = rules::plan_generation(&node.group, &frozen).unwrap();
+    let start_follower = async {
+        let prepared = reserve_generation(node, &frozen, plan).await.unwrap();
+        *storage.disk.log_write_delay.lock() = Some(Duration::from_secs(1));
+        prepare_generation(node, &frozen, prepared).await.unwrap();
+        *storage.disk.log_write_delay.lock() = None;
+        storage.prepare_for_run().await.unwrap();
+        let follower = (Replica::start(node, plan.founder, storage.clone()).await).unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        assert_eq!(follower.get_leaderless_ms(), 0);
+        follower.raft.shutdown().await.unwrap();
+    };
+    extend_freezes_during(node, [0], start_follower).await;
+}
+
+#[tokio::test]
 async fn majority_recovers_after_a_node_fails_between_freeze_and_prepare() {
     let mut group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
