@@ -1,13 +1,13 @@
 //! The store's operations for disputes. Reads reflect every earlier acknowledgement, and writes are as
 //! durable as a save.
 
+pub(crate) mod ballots;
 mod decisions;
 mod redelivery;
 mod search;
 
 use nilhaven_api::DisputeCount;
 use nilhaven_crypto::Token;
-use nilhaven_crypto::sharing::Nonce;
 use nilhaven_disputes::{MAX_LIST_LENGTH, NoticeId};
 use serde::de::DeserializeOwned;
 
@@ -119,12 +119,6 @@ impl Store {
                 .collect()
         })
         .await
-    }
-
-    /// Gives each receipt in `ids` its ballot, unless it has one.
-    pub async fn freeze_ballots(&self, ids: Vec<NoticeId>) -> Result<(), StoreError> {
-        let change = DisputeChange::Freeze(ids, Nonce::generate(&mut rand::rng()));
-        self.commit_dispute_change(change).await.map(drop)
     }
 
     /// Returns for each of `tokens` whether a live report would flag it without a suspension.

@@ -70,6 +70,7 @@ pub use audit::AuditKey;
 pub use backup::CanonicalForms;
 pub use changes::ChangePage;
 pub use config::{StoreConfig, StoreOptions};
+pub use disputes::ballots::AcknowledgedBallots;
 pub use error::{Stale, StoreError, Unavailability};
 pub use fence::{FenceError, FenceTag, FenceWriter};
 pub use handover::RelayCheck;

@@ -6,7 +6,9 @@ use nilhaven_api::Decision;
 use nilhaven_crypto::sealing::SealingKey;
 use nilhaven_disputes::{NoticeId, Offer};
 use nilhaven_manifest::MemberId;
-use nilhaven_store::{DisputeOutcome, DisputedReports, Receipt, Store, StoreError};
+use nilhaven_store::{
+    AcknowledgedBallots, DisputeOutcome, DisputedReports, Receipt, Store, StoreError,
+};
 
 use crate::harness::*;
 
@@ -143,4 +145,31 @@ async fn restored_dispute_finds_a_report_that_is_not_live() {
     while store.resolve_disputes().await.unwrap() {}
     let reports = read_listed_reports(store, id).await.unwrap();
     assert_eq!(reports.report_ids, ["expired"]);
+}
+
+#[tokio::test]
+async fn ballot_of_a_failed_write_is_returned_only_after_the_write_gate_has_passed_it() {
+    let group = start_group().await;
+    let store = group.get_store(0);
+    let id = receive_dispute(store, 1).await;
+    let set_gate = |is_open| {
+        store.set_write_gate(Arc::new(move |_, _| Box::pin(std::future::ready(is_open))));
+    };
+    let mut acknowledged = AcknowledgedBallots::default();
+    let mut freeze_ballot = async || {
+        let receipts = store.freeze_ballots(vec![id], NOW_MS + 61_000, &mut acknowledged);
+        Ok::<_, StoreError>(receipts.await?.remove(0).unwrap().ballot)
+    };
+    set_gate(false);
+    assert!(freeze_ballot().await.is_err());
+    let receipt = store.get_receipts(vec![id]).await.unwrap().remove(0);
+    let stored_ballot = receipt.unwrap().ballot;
+    assert!(stored_ballot.is_some());
+    let result = freeze_ballot().await;
+    assert!(result.is_err(), "a ballot without a witness is returned");
+
+    set_gate(true);
+    assert_eq!(freeze_ballot().await.unwrap(), stored_ballot);
+    set_gate(false);
+    assert_eq!(freeze_ballot().await.unwrap(), stored_ballot);
 }

@@ -13,7 +13,7 @@ use nilhaven_crypto::Token;
 use nilhaven_disputes::{
     Cursor, MAX_LIST_LENGTH, Notice, NoticeId, OfferResult, Reply, Request, Vote, open_count,
 };
-use nilhaven_store::{OwnDispute, Receipt, Role, StoreError};
+use nilhaven_store::{AcknowledgedBallots, OwnDispute, Receipt, Role, StoreError};
 
 use super::details::AnswerCache;
 use crate::manifest_approval::has_approved_members;
@@ -31,6 +31,7 @@ struct Exchange {
     cursors: BTreeMap<u8, Cursor>,
     /// The votes that each relay has asked for.
     votes: BTreeMap<u8, Vec<(NoticeId, Vote)>>,
+    ballots: AcknowledgedBallots,
     answers: AnswerCache,
 }
 
@@ -280,16 +281,8 @@ impl Node {
             Vec::from_iter(ids.into_iter().copied()),
             self.manifests.get_versions(),
         );
-        let mut receipts = self.store.get_receipts(ids.clone()).await?;
-        let is_due = |receipt: &&Receipt| {
-            receipt.may_vote && receipt.ballot.is_none() && unix_ms > receipt.get_review_end_ms()
-        };
-        let due_receipts = receipts.iter().flatten().filter(is_due);
-        let due_ids = Vec::from_iter(due_receipts.map(|receipt| receipt.notice.compute_id()));
-        if !due_ids.is_empty() {
-            self.store.freeze_ballots(due_ids).await?;
-            receipts = self.store.get_receipts(ids.clone()).await?;
-        }
+        let receipts = (self.store).freeze_ballots(ids.clone(), unix_ms, &mut exchange.ballots);
+        let receipts = receipts.await?;
         let create_vote = |(id, receipt): (NoticeId, Option<Receipt>)| {
             let Receipt {
                 notice,
