@@ -12,6 +12,6 @@ The marker holds the generation of the last read, so a restart of one node chang
 
 **Cost.** If such a group loses its quorum or restarts while no aggregator is reachable, the store's routes need `http.recovery_token`.
 
-**What remains,** by reading: a generation that old disks start without this node, after a false attestation, can have the number of the one that it knows.
+A generation that falsely attested disks start can have the number of an earlier one, which [was fixed later](false-attestation-repeats-generation.md).
 
 **Test.** `node_that_missed_a_revocation_accepts_no_token_from_siblings_on_older_disks`.

@@ -23,13 +23,25 @@ struct SyncedLog {
     /// Whether the disk had the member's witness, and has been intact since. A marker of release 0.3.0
     /// has its zero padding here.
     has_verified_history: bool,
-    /// The generation of `vote` at the last read of the fence. A marker of release 0.6.0 has its zero padding here.
+    /// The generation of `last_log_id` at the last read of the fence, unless that has changed since. Only
+    /// an entry tells two generations with one number apart. A marker of release 0.6.0 has its zero padding here.
     fence_read_generation: Option<u32>,
 }
 
 impl SyncedLog {
     fn get_generation(&self) -> u32 {
         (self.vote).map_or(0, |vote| get_generation(vote.leader_id.term))
+    }
+
+    fn get_log_generation(&self) -> u32 {
+        (self.last_log_id).map_or(0, |log_id| get_generation(log_id.leader_id.term))
+    }
+
+    fn set_last_log_id(&mut self, log_id: Option<LogId>) {
+        self.last_log_id = log_id;
+        if self.fence_read_generation != Some(self.get_log_generation()) {
+            self.fence_read_generation = None;
+        }
     }
 
     fn has_read_fence_in_generation(&self) -> bool {
@@ -84,7 +96,8 @@ impl Attestor {
                 *state = DiskState::Altered;
             }
             synced.has_verified_history &= *state == DiskState::Intact;
-            (synced.vote, synced.last_log_id) = (vote, last_log_id);
+            synced.vote = vote;
+            synced.set_last_log_id(last_log_id);
         })
     }
 
@@ -97,7 +110,7 @@ impl Attestor {
     pub(crate) fn record_last_log_id(&self, log_id: Option<LogId>) -> io::Result<()> {
         self.marker
             .lock()
-            .update(|_, synced| synced.last_log_id = log_id)
+            .update(|_, synced| synced.set_last_log_id(log_id))
     }
 
     pub(crate) fn record_run(&self, raft_id: RaftId) -> io::Result<()> {
@@ -128,13 +141,14 @@ impl Attestor {
 
     pub(crate) fn record_fence_read(&self) -> io::Result<()> {
         let mut marker = self.marker.lock();
-        if marker.get_summary().has_read_fence_in_generation() {
+        let generation = Some(marker.get_summary().get_log_generation());
+        if marker.get_summary().fence_read_generation == generation {
             return Ok(());
         }
-        marker.update(|_, synced| synced.fence_read_generation = Some(synced.get_generation()))
+        marker.update(|_, synced| synced.fence_read_generation = generation)
     }
 
-    /// Returns whether this node has read the fence since it entered its present generation.
+    /// Returns whether this node has read the fence since its log entered the generation of its vote.
     pub(crate) fn has_read_fence_in_generation(&self) -> bool {
         (self.marker.lock().get_summary()).has_read_fence_in_generation()
     }
@@ -168,5 +182,46 @@ impl Attestor {
         RecoveryWait::check_attestation(incarnation.wait, incarnation_id)?;
         incarnation.is_attested_by_operator = true;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft_types::create_log_id;
+    use crate::recovery::rules::get_first_term;
+
+    fn prepare_generation(attestor: &Attestor, generation: u32) {
+        let vote = Vote::new(get_first_term(generation), RaftId::default());
+        attestor.record_vote(vote).unwrap();
+    }
+
+    fn append_entry(attestor: &Attestor, generation: u32) {
+        let log_id = create_log_id(get_first_term(generation), RaftId::new(1, 0), 9);
+        attestor.record_last_log_id(Some(log_id)).unwrap();
+    }
+
+    /// Siblings on old disks that are falsely attested can start another generation 512.
+    #[test]
+    fn fence_read_counts_only_while_the_log_has_an_entry_of_its_generation() {
+        let directory = tempfile::tempdir().unwrap();
+        let attestor = &Attestor::open(None, directory.path()).unwrap();
+        append_entry(attestor, 256);
+        prepare_generation(attestor, 512);
+        attestor.record_fence_read().unwrap();
+        append_entry(attestor, 512);
+        assert!(!attestor.has_read_fence_in_generation());
+
+        let truncate_log = || append_entry(attestor, 256);
+        let quarantine_log = || attestor.verify_log(None, None).unwrap();
+        for remove_entries in [&truncate_log as &dyn Fn(), &quarantine_log] {
+            attestor.record_fence_read().unwrap();
+            append_entry(attestor, 512);
+            assert!(attestor.has_read_fence_in_generation());
+            remove_entries();
+            prepare_generation(attestor, 512);
+            append_entry(attestor, 512);
+            assert!(!attestor.has_read_fence_in_generation());
+        }
     }
 }
