@@ -11,3 +11,6 @@
 **Test.** `window_shrinks_only_while_the_store_is_slow`.
 
 **Cost.** If links or syncs alone make a write take over 750 ms, an import runs at as little as a quarter of its previous rate.
+
+**What stays open.** Two batches are always in flight, so a save still times out if the store needs 1.5 s for each. One batch would halve an import's rate on slow links, and move that limit only to 3 s.
+`known_issue_save_during_an_import_into_a_starved_store_does_not_time_out` is expected to fail.

@@ -33,3 +33,11 @@ but the reservation, whose counterexample needs many particular faults in a row.
 The majority still waits for missing nodes that were most of the first voters. That takes a fault of the other logs as well: they were empty, diverged, or further behind than the founder's log reaches, or they ended with entries that the founder lacks.
 Those voters may have led by themselves, so no rule can skip them. The same holds for a generation that release 0.6.0 prepared, and after 16 interrupted generations in a row.
 `attested_majority_waits_for_a_node_that_may_lead_alone` shows it. The wait ends when such a node returns, or when an empty node starts with its number.
+
+`known_issue_attested_majority_of_mostly_lagging_nodes_recovers_without_the_founder` is expected to fail. It has the likeliest case: two of five nodes lag beyond the founder's log, and two of the other three fail during the start.
+Only more first voters could end that wait. Two kinds were considered, and neither was built:
+
+| further first voters | why not |
+|---|---|
+| nodes that need a snapshot | They raise the quorum from two to three and cannot help to form it. One failure during their transfer, which takes minutes, would then stop the store, where now it takes two within the start. |
+| nodes whose last entries the founder lacks | Raft would delete those entries before the history check has compared them with the witness, so a group that is behind could overwrite the only copy of an acknowledged write. |

@@ -44,4 +44,4 @@ A run with the whole hour did not end in the time that the cores were reserved f
 | an index file for each segment | The marker's digest would no longer show that the records are readable, so a damaged disk would count as intact. |
 | no copying with an intact marker | A snapshot of a whole machine has an intact marker, and lacks later votes. |
 
-An empty disk still copies one second at a time, for about [3 minutes](../design/aggregator-recovery.md#serving-a-recovery-at-peak-load) at the peak rate.
+`known_issue_restart_reads_a_bounded_part_of_the_log` counts the bytes, and is expected to fail. An empty disk still copies one second at a time, for about [3 minutes](../design/aggregator-recovery.md#serving-a-recovery-at-peak-load) at the peak rate.

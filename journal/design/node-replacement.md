@@ -27,7 +27,8 @@ An import could outrun the transfer, and make the leader purge the entries after
 | **the receiver fetches from the first sender, which keeps its snapshot open** | Chosen. A new leader lets it finish, and then appends the entries up to its own snapshot, which is what Raft believes it has sent. |
 
 Records are fetched after a key, and ingested in segments of 64 MiB, so the last key on disk is the position after a crash. The index can be read only once. It goes first, so a crash during it loses little.
-A restart of the sender closes its snapshot, and the transfer starts over.
+A restart of the sender closes its snapshot, and the transfer starts over. The engine keeps no snapshot across a restart, so resuming would need a second copy of the state on the sender's disk.
+`known_issue_restarted_source_continues_a_transfer` is expected to fail.
 
 ## Measurements
 

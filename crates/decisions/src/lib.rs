@@ -146,6 +146,8 @@ impl DiskStore {
             )?),
             state: Mutex::default(),
             work_available: Condvar::new(),
+            #[cfg(test)]
+            scanned_bytes: Mutex::default(),
         });
         let hasher = KeyHasher::default();
         let mut loaded = load::load_log(&log, &hasher)?;

@@ -188,6 +188,10 @@ fn scan_segment(
     let path = get_segment_path(&log.directory, base_offset);
     let (mut bytes, skipped_blocks) =
         read_segment_file(log, &path).map_err(DecisionError::with_path(&path))?;
+    #[cfg(test)]
+    {
+        *log.scanned_bytes.lock() += bytes.len();
+    }
     // Segments of two histories may overlap, as after a backup was copied over the directory.
     let max_length = (offsets.end - base_offset).saturating_add(HEADER_BYTES as u64);
     let mut excess = bytes.drain(max_length.min(bytes.len() as u64) as usize..);
@@ -306,26 +310,46 @@ fn map_in_parallel<T: Send, U: Send>(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::sync::{Arc, mpsc};
 
     use nilhaven_manifest::MemberId;
+    use nilhaven_protocol::decision_store::DecisionStore;
     use nilhaven_protocol::query::{Fingerprint, QueryKey};
     use nilhaven_protocol::value::{Ballot, Basis, Entry};
 
     use super::*;
+    use crate::{DiskOptions, DiskStore};
 
-    #[test]
-    fn repeated_proposal_is_read_once_for_all_its_superseded_votes() {
-        let keys = (0..500).map(|number| QueryKey {
-            member: MemberId(number),
-            ..QueryKey::create_first_in_bucket(1)
-        });
+    /// Returns the bytes that a restart reads from an intact log with one segment for each second.
+    fn count_bytes_read_at_restart(second_count: u64) -> usize {
+        let [directory, runtime_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let options = DiskOptions {
+            segment_bytes: 1,
+            ..DiskOptions::default()
+        };
+        let (sender, sync_results) = mpsc::channel();
+        let open_store = || {
+            let (sender, runtime_directory) = (sender.clone(), Some(runtime_directory.path()));
+            let on_sync = move |result| drop(sender.send(result));
+            DiskStore::open_with_marker(directory.path(), runtime_directory, options, on_sync)
+        };
+        let mut store = open_store().unwrap();
+        for second in 0..second_count {
+            let proposal = create_proposal(1, [QueryKey::create_first_in_bucket(second)]);
+            let sequence = store.append(&proposal).unwrap();
+            while sync_results.recv().unwrap().unwrap() < sequence {}
+        }
+        drop(store);
+        *open_store().unwrap().log.scanned_bytes.lock()
+    }
+
+    fn create_proposal(round: u64, keys: impl IntoIterator<Item = QueryKey>) -> Proposal {
         let create_entry = |key| Entry {
             key,
             fingerprint: Fingerprint([0; 16]),
             masked_sums: Default::default(),
         };
-        let create_proposal = |round| Proposal {
+        Proposal {
             ballot: Ballot {
                 round,
                 ..Ballot::default()
@@ -334,8 +358,27 @@ mod tests {
                 manifest_version: 1,
                 scoring: None,
             }),
-            entries: keys.clone().map(create_entry).collect(),
-        };
+            entries: keys.into_iter().map(create_entry).collect(),
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the work before the first vote grows with the log")]
+    fn known_issue_restart_reads_a_bounded_part_of_the_log() {
+        let [short_log_bytes, long_log_bytes] = [4, 16].map(count_bytes_read_at_restart);
+        assert!(
+            long_log_bytes <= 2 * short_log_bytes,
+            "the work before the first vote grows with the log, from {short_log_bytes} to {long_log_bytes} bytes"
+        );
+    }
+
+    #[test]
+    fn repeated_proposal_is_read_once_for_all_its_superseded_votes() {
+        let keys = (0..500).map(|number| QueryKey {
+            member: MemberId(number),
+            ..QueryKey::create_first_in_bucket(1)
+        });
+        let create_proposal = |round| create_proposal(round, keys.clone());
         let (hasher, mut builder) = (KeyHasher::default(), BucketBuilder::default());
         let mut expected_digest = 0;
         for offset in 0..3 {

@@ -144,6 +144,9 @@ pub(crate) struct Log {
     pub state: Mutex<LogState>,
     /// Signalled when a commit is due or the store closes.
     pub work_available: Condvar,
+    /// The bytes that the opening has read from segments.
+    #[cfg(test)]
+    pub scanned_bytes: Mutex<usize>,
 }
 
 impl Log {

@@ -62,9 +62,10 @@ impl Drop for Reservation<'_> {
 
 #[cfg(test)]
 mod tests {
-    use futures::StreamExt;
+    use futures::{FutureExt, StreamExt};
 
     use super::*;
+    use crate::config::StoreOptions;
 
     /// Returns the longest write of the last 100 of 400 batches, of which a store applies one at a time.
     async fn measure_writes(window: &StagingWindow, apply_duration: Duration) -> Duration {
@@ -92,6 +93,24 @@ mod tests {
         assert!(
             fast_duration >= Duration::from_millis(80),
             "{fast_duration:?}"
+        );
+    }
+
+    /// A store that is short of CPU time applies a staged batch in 2 s of virtual time.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a save times out behind the staged batches")]
+    async fn known_issue_save_during_an_import_into_a_starved_store_does_not_time_out() {
+        let apply_duration = Duration::from_secs(2);
+        let window = StagingWindow::new();
+        measure_writes(&window, apply_duration).await;
+        let reservations = Vec::from_iter(std::iter::from_fn(|| {
+            window.reserve_bytes(MAX_BYTES / 8).now_or_never()
+        }));
+        let batch_count = reservations.len() as u32;
+        let timeout = Duration::from_millis(StoreOptions::default().request_timeout_ms);
+        assert!(
+            apply_duration * batch_count < timeout,
+            "a save times out behind the staged batches, of which {batch_count} are in flight"
         );
     }
 }

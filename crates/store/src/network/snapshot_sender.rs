@@ -177,3 +177,37 @@ async fn send_entries(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::RaftSnapshotBuilder;
+
+    use super::*;
+    use crate::harness::{Group, create_reports, save_with_retries};
+
+    const TRANSFER: (u8, u64) = (1, 7);
+
+    async fn read_chunk(group: &Group, cursor: Cursor) -> Option<Chunk> {
+        let replica = group.get_store(0).inner.node.get_replica().unwrap();
+        let read = (replica.open_snapshots).read_chunk(&replica.storage.disk, TRANSFER, cursor);
+        read.await.unwrap()
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the transfer starts over")]
+    async fn known_issue_restarted_source_continues_a_transfer() {
+        let mut group = Group::start(1).await;
+        save_with_retries(group.get_store(0), create_reports(0..10)).await;
+        let replica = group.get_store(0).inner.node.get_replica().unwrap();
+        let snapshot = replica.storage.machine.clone().build_snapshot().await;
+        let SnapshotData::Local(source) = snapshot.unwrap().snapshot else {
+            panic!("the snapshot is not local");
+        };
+        (replica.open_snapshots).insert(TRANSFER.0, TRANSFER.1, *source);
+        drop(replica);
+        group.kill_all();
+        group.start_all().await;
+        let chunk = read_chunk(&group, Cursor::START).await;
+        assert!(chunk.is_some(), "the transfer starts over");
+    }
+}

@@ -342,6 +342,45 @@ mod tests {
         assert_eq!(select_after_preparation(&[]), None);
     }
 
+    /// All five disks are intact, but those of nodes 0 and 1 end before the founder's log starts.
+    #[test]
+    #[should_panic(expected = "the attested majority waits for the founder")]
+    fn known_issue_attested_majority_of_mostly_lagging_nodes_recovers_without_the_founder() {
+        let group = BTreeSet::from_iter(0..5);
+        let newest_log_id = create_log_id(1, RaftId::new(1, 0), 1_000_000);
+        let freeze_node = |NodeReport {
+                               raft_id, mut log, ..
+                           }| {
+            let runs = vec![RaftId::new(1, log.node), raft_id];
+            log.attestation = Some(Attestation::Marker { runs });
+            log.last_log_id = log.last_log_id.max((log.node > 1).then_some(newest_log_id));
+            FrozenReport { raft_id, log }
+        };
+        let mut frozen = Vec::from_iter(create_reports("ggggg", 5).into_iter().map(freeze_node));
+        let select_without_nodes_3_and_4 = |frozen: &[FrozenReport]| {
+            let logs = Vec::from_iter(frozen[..3].iter().map(|report| &report.log));
+            select_participants(&group, &logs)
+        };
+        let expected = Some(BTreeSet::from([0, 1, 2]));
+        assert_eq!(select_without_nodes_3_and_4(&frozen), expected);
+
+        let plan = plan_generation(&group, &frozen).unwrap();
+        assert_eq!(plan.founder.get_node(), 4);
+        let prepared = PreparedGeneration {
+            generation: plan.generation,
+            voters: select_first_voters(&frozen, plan.founder, &[newest_log_id]),
+        };
+        for FrozenReport { log, .. } in &mut frozen {
+            log.generation = plan.generation;
+            log.record.prepare_generation(prepared.clone());
+        }
+        assert_eq!(
+            select_without_nodes_3_and_4(&frozen),
+            expected,
+            "the attested majority waits for the founder"
+        );
+    }
+
     /// Node 1 has returned to an earlier machine, and may have committed entries with node 2 on another.
     #[test]
     fn prepared_generation_does_not_attest_a_node_that_the_highest_log_lacks() {
