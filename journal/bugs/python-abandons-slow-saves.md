@@ -6,6 +6,6 @@
 
 **Fix.** The default `attempt_timeout_s` of calls other than queries is 12 s. They are still hedged after 2 s.
 
-**Cost.** If a firewall has silently dropped the connections to every node, the first such call can take 12 s instead of 5.
+**Cost.** It delayed calls on [dropped connections](python-waits-on-dropped-connections.md), until hedges used new ones.
 
 **Test.** `test_a_write_is_awaited_as_long_as_a_node_with_a_slow_disk_may_take`.

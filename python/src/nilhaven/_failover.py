@@ -90,10 +90,10 @@ class NodePool:
     ) -> T:
         """Send `request` until a response is accepted, an error is permanent, or time runs out.
 
-        At most one attempt per node is in flight. A response for which `get_provisional_cause`
-        returns a cause is retried `provisional_retries` times, and is the result if no final one
-        arrives. After that it waits only for the attempts in flight, until their nodes miss a probe
-        or the query's deadline is due.
+        A response for which `get_provisional_cause` returns a cause is retried
+        `provisional_retries` times, and is the result if no final one arrives. After that it waits
+        only for the attempts in flight, until their nodes miss a probe or the query's deadline is
+        due.
         """
         refusal_deadline = time.monotonic() + MAX_REFUSAL_DELAY_S
         body = None if request.body is None else json.dumps(request.body).encode()
@@ -123,8 +123,15 @@ class NodePool:
                 node.miss_score.record_event(now)
             node.is_unreachable = True
 
+        # A query's attempt times out soon enough, and its hedge has no time for a handshake.
+        reset_connections = None if is_query else self._transport.reset_connections
         schedule = AttemptSchedule(
-            self._order_nodes(), send_attempt, find_hedge_time, record_silence, policy.timeout_s
+            self._order_nodes(),
+            send_attempt,
+            find_hedge_time,
+            record_silence,
+            reset_connections,
+            policy.timeout_s,
         )
         provisional: list[T] = []
         last_error: Exception | None = None
@@ -259,6 +266,8 @@ class AttemptSchedule:
 
     `find_hedge_time` gets the node and the start of the latest attempt, again at each wake-up.
     `record_silence` gets the time and each node whose attempt is in flight when another starts.
+    With `reset_connections`, which gets a URL, a hedge uses a new connection, and one may go to a
+    node whose attempt is still in flight, if no other node is left.
     """
 
     def __init__(
@@ -267,12 +276,15 @@ class AttemptSchedule:
         send_attempt: Callable[[Node], Coroutine[None, None, Outcome]],
         find_hedge_time: Callable[[Node, float], float],
         record_silence: Callable[[Node, float], None],
+        reset_connections: Callable[[str], None] | None,
         timeout_s: float,
     ) -> None:
         self._send_attempt = send_attempt
         self._deadline = time.monotonic() + timeout_s
         self._find_hedge_time = find_hedge_time
         self._record_silence = record_silence
+        self._reset_connections = reset_connections
+        self._may_repeat = reset_connections is not None
         # Set once no other attempt may start.
         self._find_end_time: Callable[[], float] | None = None
         self._latest_attempt: tuple[Node, float] | None = None
@@ -284,7 +296,7 @@ class AttemptSchedule:
     async def wait_for_outcome(self) -> tuple[Node, Outcome] | None:
         """Return the next completed attempt, or `None` if none can complete by the deadline."""
         while (now := time.monotonic()) < self._deadline:
-            node = min(self._not_before, key=self._not_before.__getitem__, default=None)
+            node = self._find_next_node()
             wake_at = self._deadline
             if self._find_end_time is not None:
                 node, wake_at = None, min(wake_at, self._find_end_time())
@@ -293,13 +305,9 @@ class AttemptSchedule:
             elif node is not None:
                 latest = self._latest_attempt
                 hedge_at = self._find_hedge_time(*latest) if latest else now
-                wake_at = min(wake_at, max(self._not_before[node], hedge_at))
+                wake_at = min(wake_at, max(self._not_before.get(node, 0.0), hedge_at))
             if node is not None and wake_at <= now:
-                for overdue in self._attempts.values():
-                    self._record_silence(overdue, now)
-                del self._not_before[node]
-                self._latest_attempt = node, now
-                self._attempts[asyncio.create_task(self._send_attempt(node))] = node
+                self._start_attempt(node, now)
             elif self._attempts:
                 done, _ = await asyncio.wait(
                     self._attempts, timeout=wake_at - now, return_when=asyncio.FIRST_COMPLETED
@@ -311,6 +319,23 @@ class AttemptSchedule:
             else:
                 break
         return None
+
+    def _find_next_node(self) -> Node | None:
+        if self._not_before:
+            return min(self._not_before, key=self._not_before.__getitem__)
+        return self._latest_attempt[0] if self._may_repeat and self._latest_attempt else None
+
+    def _start_attempt(self, node: Node, now: float) -> None:
+        for overdue in self._attempts.values():
+            self._record_silence(overdue, now)
+        if self._reset_connections and self._latest_attempt:
+            # A firewall that has dropped one node's idle connections has dropped the others' too.
+            self._reset_connections(self._latest_attempt[0].url)
+            self._reset_connections(node.url)
+        if self._not_before.pop(node, None) is None:
+            self._may_repeat = False
+        self._latest_attempt = node, now
+        self._attempts[asyncio.create_task(self._send_attempt(node))] = node
 
     def stop_attempts(self, find_end_time: Callable[[], float]) -> None:
         """Start no other attempt, and wait for those in flight until `find_end_time()`."""
