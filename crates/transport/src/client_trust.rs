@@ -20,7 +20,7 @@ pub struct ClientTrust {
     /// The certificate of each anchor.
     anchor_certificates: Vec<CertificateDer<'static>>,
     /// If there is any, the issuer of each client's certificate must have one.
-    revocation_lists: Vec<Arc<RevocationList>>,
+    pub(crate) revocation_lists: Vec<Arc<RevocationList>>,
     /// The certificates that are no anchors, because they or their issuers are revoked.
     revoked_cas: Vec<CertificateDer<'static>>,
 }
@@ -192,8 +192,11 @@ impl ClientTrust {
                 }
             }
         }
-        let has_list = (self.iter_lists(leaf.issuer()))
-            .any(|list| verify_with(list, EndEntity, UnknownStatusPolicy::Deny).is_ok());
+        let has_list = self.revocation_lists.iter().any(|list| {
+            let verify =
+                || verify_with(&list.contents, EndEntity, UnknownStatusPolicy::Deny).is_ok();
+            list.contents.issuer() == leaf.issuer() && list.covers_leaf(path, verify)
+        });
         match has_list || self.revocation_lists.is_empty() {
             true => Ok(()),
             false => Err(Error::UnknownRevocationStatus),

@@ -1,10 +1,15 @@
 //! A certificate revocation list, and which lists supersede it.
 
+use std::collections::HashMap;
+
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
-use webpki::{CertRevocationList, EndEntityCert, Error, OwnedCertRevocationList};
+use webpki::{CertRevocationList, EndEntityCert, Error, OwnedCertRevocationList, VerifiedPath};
 use x509_parser::extensions::ParsedExtension;
 use x509_parser::num_bigint::BigUint;
-use x509_parser::oid_registry::OID_X509_EXT_ISSUER_DISTRIBUTION_POINT;
+use x509_parser::oid_registry::{
+    OID_X509_EXT_CRL_DISTRIBUTION_POINTS, OID_X509_EXT_ISSUER_DISTRIBUTION_POINT,
+};
 use x509_parser::revocation_list::CertificateRevocationList;
 
 use crate::tls::PROVIDER;
@@ -15,6 +20,34 @@ pub(crate) struct RevocationList {
     digest: blake3::Hash,
     /// `None` if the signing key is unknown.
     version: Option<ListVersion>,
+    /// The results of [`Self::covers_leaf`]. Only certificates of trusted CAs add to them.
+    coverage: Mutex<HashMap<LeafClass, bool>>,
+}
+
+/// What determines whether a list covers a leaf with its issuer's name.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct LeafClass {
+    /// The certificate of the leaf's issuer, or its public key if it is an anchor.
+    issuer: Vec<u8>,
+    /// The leaf's extension with the CRL distribution points.
+    distribution_points: Option<Vec<u8>>,
+}
+
+impl LeafClass {
+    fn from_path(path: &VerifiedPath<'_>) -> Option<Self> {
+        let leaf_der = path.end_entity().der();
+        let (_, leaf) = x509_parser::parse_x509_certificate(&leaf_der).ok()?;
+        let extension = leaf
+            .get_extension_unique(&OID_X509_EXT_CRL_DISTRIBUTION_POINTS)
+            .ok()?;
+        Some(Self {
+            issuer: match path.intermediate_certificates().next() {
+                Some(issuer) => issuer.der().to_vec(),
+                None => path.anchor().subject_public_key_info.to_vec(),
+            },
+            distribution_points: extension.map(|extension| extension.value.to_vec()),
+        })
+    }
 }
 
 /// The fields that order the lists of one issuer name (RFC 5280, section 5.2.3).
@@ -34,6 +67,25 @@ impl RevocationList {
             contents: OwnedCertRevocationList::from_der(der)?.into(),
             digest: blake3::hash(der),
             version: parse_version(der, ca_certificates),
+            coverage: Mutex::default(),
+        })
+    }
+
+    /// Returns whether this list gives the status of the leaf of `path`, which it must not revoke. `verify` decides that,
+    /// and runs once for each [`LeafClass`], because it hashes the whole list.
+    pub(crate) fn covers_leaf(
+        &self,
+        path: &VerifiedPath<'_>,
+        verify: impl FnOnce() -> bool,
+    ) -> bool {
+        let Some(class) = LeafClass::from_path(path) else {
+            return verify();
+        };
+        let known = self.coverage.lock().get(&class).copied();
+        known.unwrap_or_else(|| {
+            let is_covered = verify();
+            self.coverage.lock().insert(class, is_covered);
+            is_covered
         })
     }
 
@@ -84,4 +136,43 @@ fn get_key_identifier(list: &CertificateRevocationList<'_>) -> Option<Vec<u8>> {
         }
         _ => None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{
+        BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer,
+        IsCa, KeyIdMethod, KeyPair, date_time_ymd,
+    };
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+    use crate::ClientTrust;
+
+    #[test]
+    fn a_list_is_verified_once_for_all_leaves_of_its_issuer() {
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let ca = CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
+        let list = CertificateRevocationListParams {
+            this_update: date_time_ymd(2020, 1, 1),
+            next_update: date_time_ymd(2020, 1, 2),
+            crl_number: 1.into(),
+            issuing_distribution_point: None,
+            revoked_certs: Vec::new(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        let lists = [list.signed_by(&ca).unwrap().into()];
+        let trust = ClientTrust::new(&[ca.der().clone()], &lists).unwrap();
+        let verify_new_leaf = || {
+            let leaf = CertificateParams::default().signed_by(&KeyPair::generate().unwrap(), &ca);
+            trust
+                .find_path(leaf.unwrap().der(), &[], UnixTime::now())
+                .map(drop)
+        };
+        assert_eq!(verify_new_leaf(), Ok(()));
+        // Another verification would not repeat this result.
+        (trust.revocation_lists[0].coverage.lock().values_mut()).for_each(|result| *result = false);
+        assert_eq!(verify_new_leaf(), Err(Error::UnknownRevocationStatus));
+    }
 }

@@ -93,6 +93,40 @@ fn each_key_of_one_name_has_its_own_lists() {
 }
 
 #[test]
+fn a_list_that_covers_one_leaf_covers_none_of_another_key_or_distribution_point() {
+    let create_point = |uri: &str| CrlDistributionPoint {
+        uris: vec![uri.into()],
+    };
+    let root = create_authority("root", 1, None);
+    let [ca, other_key] = [2, 3].map(|serial| create_authority("ca", serial, Some(&root)));
+    let mut parameters = create_list_parameters(1, &[7]);
+    parameters.issuing_distribution_point = Some(CrlIssuingDistributionPoint {
+        distribution_point: create_point("http://ca.example/1.crl"),
+        scope: None,
+    });
+    let lists = [parameters.signed_by(&ca).unwrap().into()];
+    for anchors in [vec![&ca, &other_key], vec![&root]] {
+        let anchors = Vec::from_iter(anchors.iter().map(|ca| ca.der().clone()));
+        let trust = ClientTrust::new(&anchors, &lists).unwrap();
+        for (issuer, number, serial_number, is_trusted) in [
+            (&ca, 1, 7, false),
+            (&ca, 1, 8, true),
+            (&ca, 1, 7, false),
+            (&ca, 2, 8, false),
+            (&other_key, 1, 8, false),
+            (&ca, 1, 9, true),
+        ] {
+            let mut parameters = create_parameters("client", serial_number);
+            parameters.crl_distribution_points =
+                vec![create_point(&format!("http://ca.example/{number}.crl"))];
+            let leaf = parameters.signed_by(&KeyPair::generate().unwrap(), issuer);
+            let fault = find_fault(&trust, &[leaf.unwrap().into(), issuer.der().clone()]);
+            assert_eq!(fault.is_none(), is_trusted, "{number} {serial_number}");
+        }
+    }
+}
+
+#[test]
 fn root_revokes_an_issuing_ca_and_needs_no_list() {
     let root = create_authority("root", 1, None);
     let issuer = create_authority("issuer", 2, Some(&root));
