@@ -5,6 +5,7 @@
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | One email address among 5,000 names in an ignored column was not screened, and the exit status was 0. | Only IBANs were looked for in every row; other types needed a third of a sample. | Any cell that is an address stops a screening, unless it repeats its row's, or the column has notes or staff. | `a_screening_notices_one_address_among_many_names` |
+| Accounts under `ABA,DDA` or `ISPB,Agencia,Conta` were ignored too. | `DDA` and `ISPB` were unknown names. | They stop a screening, as `routing` beside `account` does. | `a_screening_notices_an_account_in_the_columns_of_its_country` |
 | With `--country`, a column `Tax number` with `612 345 678` stopped a screening. | The groups are those of a valid phone number. | A column whose whole name is that of a tax or company number has no national phone numbers. `VAT contact` still does. | `a_column_that_is_named_for_tax_numbers_has_no_phone_numbers` |
 
 **Cost.** A screening whose ignored column has a stray address now needs `--column ignore=NAME`.

@@ -12,7 +12,7 @@ use super::{
 
 pub(super) static ACCOUNT_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?i)acco?u?n?t|a/c|[ib]ban|kont[oa]|compte|cuenta|cont[oa]\b|rekening|rachun|účet|számla|hesa[pb]|сч[её]т|账号|口座",
+        r"(?i)acco?u?n?t|a/c|(\b|_)dda(\b|_)|[ib]ban|kont[oa]|compte|cuenta|cont[oa]\b|rekening|rachun|účet|számla|hesa[pb]|сч[её]т|账号|口座",
     )
 });
 pub(super) static COUNTERPARTY_NAME: LazyLock<Regex> = LazyLock::new(|| {
@@ -24,8 +24,9 @@ pub(super) static COUNTERPARTY_NAME: LazyLock<Regex> = LazyLock::new(|| {
 pub(super) static SUSPECT_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(r"(?i)suspect|mule|fraudster|scammer|perpetrator|offender|t(ä|ae)ter|golpista")
 });
-pub(super) static BANK_CODE_NAME: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"(?i)sort.?code|routing|ifsc|bsb|(\b|_)(aba|rtn)(\b|_)"));
+pub(super) static BANK_CODE_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(r"(?i)sort.?code|routing|ifsc|bsb|ispb|(\b|_)(aba|rtn)(\b|_)")
+});
 static PHONE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?i)phone|mobil|msisdn|caller|(\b|_)(t[eé]l|cell?($|[ _]n[ou]|ular)|gsm)|whatsapp|handy|portable|m[oó]vil",

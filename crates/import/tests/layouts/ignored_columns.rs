@@ -361,6 +361,20 @@ fn a_screening_notices_one_address_among_many_names() {
 }
 
 #[test]
+fn a_screening_notices_an_account_in_the_columns_of_its_country() {
+    for (names, values, account_name) in [
+        ("ABA,DDA", "021000021,123456789", "DDA"),
+        ("ISPB,Agencia,Conta", "00000000,0123,48211-7", "Conta"),
+    ] {
+        let error = check_screening(&format!("email,{names}\na@example.org,{values}\n"), &[]);
+        assert!(
+            error.contains(&format!("the column {account_name:?} has identifiers")),
+            "{error}"
+        );
+    }
+}
+
+#[test]
 fn a_column_that_is_named_for_tax_numbers_has_no_phone_numbers() {
     let check_column = |first_column: &str, name: &str| {
         let (first_name, first_value) = first_column.split_once('=').unwrap();
