@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -40,9 +41,13 @@ public final class Pacs008Check {
     private static final Map<String, IdentifierType> ACCOUNT_TYPES = Map.of(
             "GBDSC", IdentifierType.UK_ACCOUNT, "USABA", IdentifierType.US_ACCOUNT,
             "AUBSB", IdentifierType.AU_ACCOUNT, "INFSC", IdentifierType.IN_ACCOUNT);
-    private static final Map<String, IdentifierType> PROXY_TYPES = Map.of(
-            "TELE", IdentifierType.PHONE, "MBNO", IdentifierType.PHONE,
-            "EMAL", IdentifierType.EMAIL, "LEIC", IdentifierType.LEI);
+    /** The type of a proxy, or of an account's or a party's {@code Othr/Id}, by its scheme. */
+    private static final Map<String, IdentifierType> SCHEME_TYPES = Map.of(
+            "TELE", IdentifierType.PHONE, "MBNO", IdentifierType.PHONE, "MSISDN", IdentifierType.PHONE,
+            "EMAL", IdentifierType.EMAIL, "LEIC", IdentifierType.LEI, "LEI", IdentifierType.LEI,
+            "PAN", IdentifierType.CARD,
+            // This type takes both tax IDs.
+            "CPF", IdentifierType.PIX, "CNPJ", IdentifierType.PIX);
 
     /** An element that identifies the creditor. It has no identifier if its kind is not supported. */
     private record Source(String name, Optional<Identifier> identifier) {
@@ -148,7 +153,7 @@ public final class Pacs008Check {
             sources.addAll(listAccounts(transaction, isPix, isAmerican));
         }
         proxy.ifPresent(value -> sources.add(new Source("proxy", findText(transaction, "CdtrAcct/Prxy/Tp/Cd")
-                .map(PROXY_TYPES::get)
+                .map(SCHEME_TYPES::get)
                 .or(() -> inferProxyType(value, isPix))
                 .map(type -> new Identifier(type, value)))));
         for (String party : List.of("Cdtr", "UltmtCdtr")) {
@@ -169,13 +174,15 @@ public final class Pacs008Check {
     }
 
     private static Optional<IdentifierType> inferPartyIdType(Element other, boolean isPix) {
-        String scheme = findText(other, "SchmeNm").orElse("");
-        if (scheme.equalsIgnoreCase("LEI")) {
-            return Optional.of(IdentifierType.LEI);
-        }
-        // This type takes both tax IDs.
-        return Optional.of(IdentifierType.PIX)
-                .filter(type -> isPix || scheme.equalsIgnoreCase("CPF") || scheme.equalsIgnoreCase("CNPJ"));
+        boolean isLei = findText(other, "SchmeNm").isEmpty()
+                && findText(other, "Id").filter(id -> id.matches("(?=.*[A-Z])[A-Z0-9]{18}[0-9]{2}")).isPresent();
+        return findSchemeType(other, "SchmeNm")
+                .or(() -> Optional.of(IdentifierType.LEI).filter(type -> isLei))
+                .or(() -> Optional.of(IdentifierType.PIX).filter(type -> isPix));
+    }
+
+    private static Optional<IdentifierType> findSchemeType(Element parent, String path) {
+        return findText(parent, path).map(scheme -> SCHEME_TYPES.get(scheme.toUpperCase(Locale.ROOT)));
     }
 
     /** A domestic account number is unique only together with its bank's clearing code. */
@@ -185,6 +192,10 @@ public final class Pacs008Check {
                 .or(() -> Optional.of(number).filter(text -> text.matches("(?i)[A-Z]{2}[0-9]{2}[A-Z0-9 ]{11,}")));
         if (iban.isPresent()) {
             return List.of(new Source("account", IdentifierType.IBAN, iban.get()));
+        }
+        Optional<IdentifierType> schemeType = findSchemeType(transaction, "CdtrAcct/Id/Othr/SchmeNm");
+        if (schemeType.isPresent()) {
+            return List.of(new Source("account", schemeType.get(), number));
         }
         String bankCode = findText(transaction, "CdtrAgt/FinInstnId/ClrSysMmbId/MmbId").orElse("");
         Optional<String> branch = findText(transaction, "CdtrAcct/Id/Othr/Issr");
@@ -197,6 +208,17 @@ public final class Pacs008Check {
         if (type == null || number.isEmpty() || bankCode.isEmpty()) {
             return List.of(new Source("account", Optional.empty()));
         }
+        // The agent's code may be that of the head office, beside the BSB or the IFSC of the account's branch.
+        Optional<String> branchCode = type.equals(IdentifierType.AU_ACCOUNT)
+                ? branch.filter(code -> code.matches("[0-9]{3}-?[0-9]{3}"))
+                : findText(transaction, "CdtrAgt/BrnchId/Id")
+                        .filter(code -> type.equals(IdentifierType.IN_ACCOUNT) && code.matches("[A-Z]{4}0[A-Z0-9]{6}"));
+        return Stream.concat(Stream.of(bankCode), branchCode.stream())
+                .flatMap(code -> listAccountReadings(type, code, number).stream())
+                .toList();
+    }
+
+    private static List<Source> listAccountReadings(IdentifierType type, String bankCode, String number) {
         Source account = new Source("account", type, bankCode + " " + number);
         if (!number.startsWith(bankCode) || number.length() < bankCode.length() + 4) {
             return List.of(account);

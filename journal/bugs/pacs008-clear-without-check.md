@@ -13,3 +13,7 @@
 **Tests.** `test_the_example_clears_no_creditor_with_an_unchecked_identifier`.
 
 **Again.** The independent tester of files, a model, got `CLEAR` for a flagged LEI in a second `OrgId/Othr`, since the example read only the first child of each name. It now follows every child, and the same test has that case.
+
+**A third time.** The independent tester of the clients, a model, got `CLEAR` for a party's ID with the scheme `TELE`, an LEI without a scheme, and a card as the account, which was queried as a US account.
+Proxies, accounts and parties now share one table of schemes, and a branch's own code is queried beside the agent's. An unknown scheme of an account still gives a domestic account, since banks have their own names for that.
+The same test has these cases, except the IFSC.

@@ -35,6 +35,7 @@ def run_example(java_command, members, tmp_path_factory):
         Identifier("upi", "payee.17@okbank"),
         Identifier("au_account", "062000 48120937"),
         Identifier("us_account", "110000000 7730419"),
+        Identifier("card", "4539148803436467"),
     ]
     with Client(urls[0], members[0]["api_token"]) as client:
         client.save_report(Report("pacs", flagged, "mule_account", datetime.now(UTC), level=2))
@@ -91,6 +92,10 @@ OTHER_IDS = (
     "<Othr><Id>506700GE1G29325QX363</Id><SchmeNm><Prtry>LEI</Prtry></SchmeNm></Othr>"
 )
 CLEARING_SYSTEM = "<ClrSysId><Cd>USABA</Cd></ClrSysId>"
+PHONE_ID = "<Othr><Id>+44-2079460123</Id><SchmeNm><Cd>TELE</Cd></SchmeNm></Othr>"
+CARD_ID = "<Othr><Id>4539148803436467</Id><SchmeNm><Prtry>PAN</Prtry></SchmeNm></Othr>"
+BARE_LEI = "<Othr><Id>506700GE1G29325QX363</Id></Othr>"
+BSB_ACCOUNT = "<Id><Othr><Id>48120937</Id><Issr>062000</Issr></Othr></Id>"
 
 
 @pytest.mark.parametrize(
@@ -104,6 +109,10 @@ CLEARING_SYSTEM = "<ClrSysId><Cd>USABA</Cd></ClrSysId>"
         ({CLEARING_SYSTEM: "", "021000021": "110000000", "48120937": "7730419"}, None),
         ({"021000021": "110000000", "48120937": "1100000007730419"}, None),
         ({"48120937": "NL91ABNA0417164300"}, None),
+        ({CONTACT: f"<Id><PrvtId>{PHONE_ID}</PrvtId></Id>"}, None),
+        ({CONTACT: f"<Id><OrgId>{BARE_LEI}</OrgId></Id>"}, None),
+        ({ACCOUNT: f"<Id>{CARD_ID}</Id>"}, None),
+        ({ACCOUNT: BSB_ACCOUNT, "USABA": "AUBSB", "021000021": "062001"}, None),
         ({ACCOUNT: ACCOUNT + "<Prxy><Tp><Cd>NIDN</Cd></Tp><Id>17</Id></Prxy>"}, "proxy"),
         ({"+44-2079460789": "+44-442079460123"}, "Cdtr/CtctDtls/PhneNb"),
     ],
