@@ -178,8 +178,8 @@ pub(super) struct LogCheck {
     lead_heard_at: BTreeMap<u8, Micros>,
     /// The last reading of the committee's clock, and its local time, at the last status of each admitted run.
     heard: BTreeMap<AggregatorAddress, (u64, Micros)>,
-    /// [`Self::read_at`] at the first status of each committee that had no log. See [`added_committees`].
-    first_heard_at: BTreeMap<u8, Micros>,
+    /// [`Self::read_at`] at the first status of the last run that has had to wait. See [`added_committees`].
+    first_heard_at: BTreeMap<AggregatorAddress, (u32, Micros)>,
     /// The local time of the last reading.
     read_at: Micros,
     links: BTreeMap<AggregatorAddress, LinkState>,

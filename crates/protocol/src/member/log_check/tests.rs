@@ -290,11 +290,19 @@ fn added_committee_inherits_the_lost_ids_of_older_ones() {
     };
     // Only statuses that follow the handover show every restart before it.
     for aggregator in 0..2 {
-        assert!(!scenario.check.try_inherit_suspects(1, 1, 3));
+        assert!(
+            !scenario
+                .check
+                .try_inherit_suspects(added, status.synced.run_id, 1, 3)
+        );
         scenario.run_clock(NOW_S + 71, 1);
         scenario.start_run(aggregator, 3);
     }
-    assert!(scenario.check.try_inherit_suspects(1, 1, 3));
+    assert!(
+        scenario
+            .check
+            .try_inherit_suspects(added, status.synced.run_id, 1, 3)
+    );
     assert!(scenario.check.check_status(added, &status, 3, 0));
     let query_id = QueryKey::create_first_in_bucket(NOW_S).query_id;
     assert_eq!(
