@@ -133,6 +133,22 @@ fn full_or_stalled_disks_keep_the_cover_and_are_written_later() {
     }
 }
 
+/// The advice for a stop uses only the plans, which do not tell memory from disk.
+#[test]
+#[should_panic(expected = "the stopped owner has lost its cover")]
+fn known_issue_power_cut_at_holders_with_stalled_disks_ends_the_cover_of_a_stopped_owner() {
+    let mut cluster = Cluster::start(4);
+    (cluster.holder_disks.values_mut()).for_each(|disk| disk.latency = 60 * SECOND);
+    write_and_kill_owner(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(16));
+
+    (cluster.holder_disks.values_mut()).for_each(|disk| disk.latency = 0);
+    cluster.restart_from_disks(&list_holders());
+    cluster.run_for(15 * SECOND);
+    assert!(cluster.is_covered(), "the stopped owner has lost its cover");
+}
+
 #[test]
 fn former_holder_erases_its_files_even_if_it_was_down_or_its_disk_is_full() {
     let mut cluster = Cluster::start(5);

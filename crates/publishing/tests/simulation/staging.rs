@@ -1,6 +1,7 @@
 //! The commit of a staged import.
 
 use nilhaven_crypto::TokenHash;
+use nilhaven_publishing::Sizing;
 use nilhaven_publishing::timing::SECOND;
 use nilhaven_standby::HolderKind;
 use rand::RngExt;
@@ -47,6 +48,31 @@ fn commit_ends_without_holders_only_after_a_withdrawal() {
     assert!(cluster.is_acknowledged());
     cluster.restart_from_disks(&holders);
     cluster.run_until(10 * SECOND, Cluster::is_covered);
+}
+
+/// The second import adds a twentieth to the levels, which one delta would hold.
+#[test]
+#[should_panic(expected = "a small import has sent")]
+fn known_issue_commit_of_a_small_import_sends_the_tables_again() {
+    let sizing = Sizing {
+        rotation_period: 3_600 * SECOND,
+        ..SIZING
+    };
+    let mut cluster = Cluster::start_with_sizing(1, sizing);
+    let [table_shard_count, sent_count] = [2_560, 128].map(|level_count| {
+        cluster.shard_build_count = 0;
+        for _ in 0..level_count {
+            (cluster.store).stage_level(TokenHash(cluster.rng.random()), 1);
+        }
+        cluster.write_level(0, 4, false);
+        cluster.run_until(30 * SECOND, |cluster| !cluster.store.is_committing());
+        cluster.run_for(5 * SECOND);
+        cluster.shard_build_count
+    });
+    assert!(
+        4 * sent_count < table_shard_count,
+        "a small import has sent {sent_count} shards, and the whole table {table_shard_count}"
+    );
 }
 
 #[test]

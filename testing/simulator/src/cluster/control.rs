@@ -175,11 +175,7 @@ impl Cluster {
 
     /// Adds `delay` to the round trip of each link for which `is_slow` holds in either order of its two nodes.
     /// It replaces that link's earlier delay.
-    pub(crate) fn delay_round_trips(
-        &mut self,
-        delay: Micros,
-        is_slow: impl Fn(NodeId, NodeId) -> bool,
-    ) {
+    pub fn delay_round_trips(&mut self, delay: Micros, is_slow: impl Fn(NodeId, NodeId) -> bool) {
         let nodes = self.list_nodes();
         let links = itertools::iproduct!(nodes.clone(), nodes).filter(|&(first, second)| {
             first != second && (is_slow(first, second) || is_slow(second, first))

@@ -120,8 +120,12 @@ impl Cluster {
         Self::start(fixture, seed, None)
     }
 
-    /// The same with the links, cores and tuning of `load`.
-    pub(crate) fn start(fixture: Arc<Fixture>, seed: u64, load: Option<Load>) -> Self {
+    /// Like [`Self::new`], with the consortium, links, cores and tuning of `load`, but without its traffic and failure.
+    pub fn from_load(load: Load, seed: u64) -> Self {
+        Self::start(load.create_fixture(), seed, Some(load))
+    }
+
+    fn start(fixture: Arc<Fixture>, seed: u64, load: Option<Load>) -> Self {
         let scenario = fixture.scenario;
         let mut cluster = Self {
             checker: Checker::new(fixture.clone()),

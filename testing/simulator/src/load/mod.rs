@@ -6,6 +6,7 @@ mod run;
 mod summary;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use nilhaven_manifest::{Manifest, MemberId, NamedHolders, NodeId};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -16,7 +17,7 @@ pub use self::named::list_named_loads;
 pub use self::run::{run_load, run_seeds};
 pub use self::summary::{LoadResult, QueryRecord, Summary};
 use crate::cluster::LOAD_NODES_PER_MEMBER;
-use crate::{Delays, Hardware, RoundTrips};
+use crate::{Delays, Fixture, Hardware, Mode, RoundTrips, Scenario};
 
 /// What happens one query deadline into the measured interval.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -180,6 +181,8 @@ pub struct Load {
     pub has_one_gateway: bool,
     /// How many times a client sends a query again, at once and to the next node, after a provisional refusal.
     pub retry_count: u8,
+    /// The time between two simulated background queries at node 0 of member 0, which are not measured.
+    pub background_interval: Option<Micros>,
     /// The links and scorers.
     pub delays: Delays,
     /// The machines.
@@ -221,6 +224,7 @@ impl Default for Load {
             member_skew: 0.0,
             has_one_gateway: false,
             retry_count: 0,
+            background_interval: None,
             delays: Delays {
                 round_trips: RoundTrips::Uniform([10 * MILLISECOND, 40 * MILLISECOND]),
                 jitter: 2 * MILLISECOND,
@@ -263,6 +267,21 @@ impl Load {
         }];
         self.measured.rate = rate;
         self
+    }
+
+    pub(crate) fn create_fixture(&self) -> Arc<Fixture> {
+        let scenario = Scenario {
+            mode: Mode::Load(self.member_count),
+            aggregator_count: self.aggregator_count,
+            committee_count: 1,
+            retention_s: 3_600,
+        };
+        match (self.uncovered_member, self.min_responders) {
+            (None, None) => Fixture::load(scenario),
+            _ => Fixture::generate_with_manifests(scenario, |manifests| {
+                (manifests.iter_mut()).for_each(|manifest| self.edit_manifest(manifest));
+            }),
+        }
     }
 
     /// Applies `min_responders` and `uncovered_member` to `manifest`.

@@ -15,7 +15,7 @@ use rand_distr::Gamma;
 use rayon::prelude::*;
 
 use super::{Failure, Load, LoadResult, Phase, QueryRecord};
-use crate::{Cluster, Fixture, Mode, Request, Scenario, SimulationRng, Statistics, Violation};
+use crate::{Cluster, Request, SimulationRng, Statistics, Violation};
 
 /// How long nodes take to recover, connect, measure their links and publish their tables.
 const START_TIME: Micros = 4 * SECOND;
@@ -44,6 +44,8 @@ struct Run<'a> {
     gateways: Vec<(NodeId, f64)>,
     calls: BTreeMap<QueryKey, Call>,
     call_count: u16,
+    /// When the screening sends its next query.
+    next_background_at: Micros,
     /// When each node with a paused fraction is next paused.
     next_pauses: BTreeSet<(Micros, NodeId)>,
 }
@@ -79,22 +81,10 @@ pub fn run_seeds(load: &Load, seeds: Range<u64>) -> Result<Vec<LoadResult>, Viol
 
 impl<'a> Run<'a> {
     fn start(load: &'a Load, seed: u64) -> Self {
-        let scenario = Scenario {
-            mode: Mode::Load(load.member_count),
-            aggregator_count: load.aggregator_count,
-            committee_count: 1,
-            retention_s: 3_600,
-        };
         let mut rng = SimulationRng::seed_from_u64(seed);
         let mut seeded_load = load.clone();
         seeded_load.delays.scoring.seed = seed;
-        let fixture = match (load.uncovered_member, load.min_responders) {
-            (None, None) => Fixture::load(scenario),
-            _ => Fixture::generate_with_manifests(scenario, |manifests| {
-                (manifests.iter_mut()).for_each(|manifest| load.edit_manifest(manifest));
-            }),
-        };
-        let mut cluster = Cluster::start(fixture, rng.random(), Some(seeded_load));
+        let mut cluster = Cluster::from_load(seeded_load, rng.random());
         let mut aggregators = cluster.list_nodes();
         aggregators.retain(|node| matches!(node, NodeId::Aggregator { .. }));
         aggregators.shuffle(&mut rng);
@@ -120,6 +110,7 @@ impl<'a> Run<'a> {
             gateways.truncate(1);
         }
         let mut run = Self {
+            next_background_at: cluster.get_time(),
             load,
             cluster,
             rng,
@@ -304,6 +295,7 @@ impl<'a> Run<'a> {
             self.collect_answers();
             now = next;
             self.start_due_pauses(now);
+            self.start_background_queries(now);
             if now >= query_at as Micros {
                 self.start_call();
                 query_at += self.draw_gap(scale, phase.rate);
@@ -317,6 +309,18 @@ impl<'a> Run<'a> {
                 self.cluster.pause_node(node, duration);
                 pause_at += self.draw_gap(1.0, pause_rate);
             }
+        }
+    }
+
+    fn start_background_queries(&mut self, now: Micros) {
+        while let Some(interval) = self.load.background_interval
+            && self.next_background_at <= now
+        {
+            self.next_background_at += interval;
+            self.call_count = self.call_count.wrapping_add(1);
+            let mut request = Request::new(0, self.cluster.get_unix_ms(), self.call_count);
+            request.is_background = true;
+            self.cluster.submit_request(request, 0);
         }
     }
 

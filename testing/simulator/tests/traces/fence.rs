@@ -1,7 +1,8 @@
 //! A member's fence: every read that starts after a tag is stored returns that tag.
 
 use nilhaven_manifest::MemberId;
-use nilhaven_protocol::fence::FenceTag;
+use nilhaven_protocol::fence::{FenceTag, MAX_FENCE_TAGS};
+use nilhaven_protocol::message::RecoveryReply;
 use nilhaven_simulator::DiskFault::{ProcessKilled, Replaced};
 
 use crate::*;
@@ -108,4 +109,27 @@ fn added_committee_inherits_tags() {
     add_committee(&mut cluster);
     cut_links(&mut cluster, READER, &A);
     assert_eq!(read_fence(&mut cluster), Some(vec![TAG]));
+}
+
+#[test]
+#[should_panic(expected = "the member cannot store a tag")]
+fn known_issue_the_source_of_a_recovery_fills_a_fence() {
+    let mut cluster = start_system();
+    cluster.alter_frames(|frame| {
+        if frame.sender == A[2]
+            && let Message::Acceptor(AcceptorMessage::RecoveryReply {
+                reply: RecoveryReply::Watermark(_, metadata, _),
+                ..
+            }) = &mut frame.message
+        {
+            let tags = Vec::from_iter((0..MAX_FENCE_TAGS as u64).map(u64::to_le_bytes));
+            metadata.fences.insert_tags(MemberId(0), &tags);
+        }
+    });
+    for node in [A[0], A[1]] {
+        cluster.restart_node(node, ProcessKilled);
+        cluster.run_for(3 * SECOND);
+    }
+    assert_voting(&cluster, &A[..3]);
+    assert!(store_tag(&mut cluster), "the member cannot store a tag");
 }

@@ -16,6 +16,7 @@ mod known_issues;
 mod lost_values;
 mod outdated_tables;
 mod recovery;
+mod regrouping;
 mod staggered_handovers;
 mod suspect_ids;
 mod voting;

@@ -446,3 +446,34 @@ fn empty_disks_reopen_no_id_of_a_member_whose_nodes_have_restarted() {
     restart_together(&mut cluster, &A[..3], Replaced);
     assert_request_expires(&mut cluster, request);
 }
+
+#[test]
+#[should_panic(expected = "a retry gets Rejected(Expired)")]
+fn known_issue_answers_during_the_wait_for_a_time_confirmation_expire_once_the_loss_is_reported() {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, MemberId(0));
+    cluster.run_for(3 * SECOND);
+    back_up_disks(&mut cluster);
+    // Only members 0 and 1 see the vote that is lost.
+    cluster.hold_frames(|frame| {
+        matches!(
+            frame.message,
+            Message::Aggregator(AggregatorMessage::Status(_))
+        ) && !is_node_of(frame.receiver, &[0, 1])
+    });
+    decide_request(&mut cluster, MemberId(0));
+    cluster.run_for(3 * SECOND);
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    crash_members(&mut cluster, UnsyncedLost);
+    restore_disks(&mut cluster, &A[..3]);
+    cluster.run_for(10 * SECOND);
+    let request = decide_request(&mut cluster, QUERIER);
+
+    for node in cluster.list_nodes() {
+        cluster.confirm_time(node);
+    }
+    cluster.run_for(EXPIRY_TIME);
+    decide_request(&mut cluster, QUERIER);
+    assert_answer_is_retained(&mut cluster, request);
+}

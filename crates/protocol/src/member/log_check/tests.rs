@@ -600,7 +600,25 @@ fn record_from_a_snapshot_makes_the_ids_until_the_restart_suspect() {
     }
 }
 
-/// The inputs are those of the final record above, where the ID has had an answer.
+/// Without a reboot, these are also the inputs of a clean stop during which the aggregators' machines have rebooted.
+#[test]
+#[should_panic(expected = "the ID can get a second answer")]
+fn known_issue_a_final_record_that_is_restored_with_the_aggregators_without_a_reboot_reopens_ids() {
+    let mut scenario = Scenario::start();
+    scenario.check.is_stopped = true;
+    let snapshot = scenario.check.create_record(scenario.now);
+    // The only node answers an ID at NOW_S + 200, and then its volume and the aggregators return to NOW_S.
+    scenario.check = LogCheck::from_record(snapshot, 0, 1);
+    scenario.add_restart(2, [Some((1, 10)); 3], true);
+    scenario.start_run(0, 2);
+    scenario.run_clock(NOW_S + 210, 2);
+    assert!(
+        scenario.check_id(NOW_S + 200).is_err(),
+        "the ID can get a second answer"
+    );
+}
+
+/// The inputs are those of the final record from a snapshot, where the ID has had an answer.
 #[test]
 #[should_panic(expected = "an unused ID has expired")]
 fn known_issue_a_clean_shutdown_and_reboot_of_every_machine_expires_unused_ids() {

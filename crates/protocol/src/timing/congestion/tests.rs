@@ -367,6 +367,30 @@ fn a_gradual_rise_that_times_out_after_its_first_two_hops_is_limited() {
 }
 
 #[test]
+#[should_panic(expected = "expected 90% of the acceptors' capacity")]
+fn known_issue_a_loss_of_the_acceptors_capacity_at_a_constant_rate_is_not_limited() {
+    // The later hops have a queue of their own, and 8 queries arrive in a millisecond.
+    let (mut model, mut backlog) = (Model::new(), 0_usize);
+    let mut measure_served_fraction = |capacity_per_ms: usize, duration_ms: usize| -> f64 {
+        let fractions = (0..duration_ms).map(|_| {
+            model.sync_time = backlog as Micros * MILLISECOND / capacity_per_ms as Micros;
+            let counts = model.offer_queries(8, 1);
+            backlog = (backlog + 8 - counts.refusal_count).clamp(capacity_per_ms, 1_000)
+                - capacity_per_ms;
+            counts.served_fraction / duration_ms as f64
+        });
+        fractions.sum()
+    };
+    assert!(measure_served_fraction(9, 8_000) > 0.75);
+    measure_served_fraction(6, 3_000);
+    let fraction = measure_served_fraction(6, 10_000) / 0.6;
+    assert!(
+        fraction > 0.9,
+        "expected 90% of the acceptors' capacity, got a fraction of {fraction}"
+    );
+}
+
+#[test]
 fn spare_capacity_ends_before_the_first_refusal_and_returns_after_the_queue() {
     let mut model = Model::new();
     model.offer_queries(CAPACITY_PER_MS - 1, 3_000);
