@@ -30,3 +30,6 @@ The 20 s still apply. A retry that misses them now gets one more attempt, at the
 No seed, draw or workload has changed.
 
 **Test.** `known_issue_clocks_that_are_ahead_during_a_restart_refuse_new_ids_after_their_correction` is expected to fail.
+
+**Review.** An independent reviewer, a model, read the changed check. The safety checks and the limits for votes and new queries are unchanged. For retries it is weaker than before, by the documented refusal.
+The conditions do not require the crashes to coincide with the clock error, and they read the refusal from the node under test, but the end is bounded by the schedule's own record, and a retry must then get its final answer.

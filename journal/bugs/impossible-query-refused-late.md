@@ -17,3 +17,23 @@ milliseconds. The shares are then still in flight at 186 ms, so the gateway cann
 
 **A further cost,** found by the tester of this fix, a model. The estimate includes the scoring, which a decided ID does not need. With every member at a round trip of 91 ms, 5 to 10 of 60 retries
 got their verdict in time, against all before. The others got provisional refusals. No new query can finish on such links, so the margin stays.
+
+## Further attempts
+
+Both failed. They ran in the simulator with 12 members, on four fresh seeds. A *late* refusal leaves the node after 190 ms.
+
+| the querier's extra round trip, ms | 84 | 87 | 90 | 92 |
+|---|---|---|---|---|
+| unchanged: verdicts and late refusals, of 5,814 queries | 5,408; 90 | 4,337; 1,138 | 1,486; 3,689 | 704; 4,546 |
+| the margin is kept unless a share has arrived | 3,262; 12 | 727; 11 | 698; 24 | 699; 15 |
+| the margin is always kept | 2,171; 12 | 699; 11 | 698; 24 | 699; 15 |
+
+The margin removes the late refusals, but up to five sixths of the verdicts with them.
+
+| every member's extra round trip, ms | 84 | 88 | 90 | 92 |
+|---|---|---|---|---|
+| unchanged: verdicts of 160 retries; late refusals of 160 new queries | 160; 0 | 17; 0 | 12; 0 | 12; 7 |
+| the estimate omits the scoring | 160; 140 | 160; 140 | 156; 140 | 17; 151 |
+
+That answers the retries over a range of 4 ms, and makes the refusal of every new query with an uncached identifier late. A gateway cannot tell the two apart before the shares arrive.
+`known_issue_a_querier_with_slow_links_is_refused_with_a_margin` and `known_issue_retries_are_refused_over_round_trips_of_about_90_ms` are expected to fail.

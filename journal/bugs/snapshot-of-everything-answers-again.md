@@ -12,6 +12,6 @@ The reboot covers a snapshot of a stopped node, whose record is final. The wall 
 
 **Cost.** After a power cut or a reboot of everything, an unanswered ID from the outage gets 410, also at a member with one node. Those histories have the same inputs as the restored snapshot.
 
-**What remains.** Clocks that return to the snapshot's time too. And a final record that is restored on a single node without a reboot, while the aggregators return to the same snapshot.
+**What remains.** Clocks that return to the snapshot's time too. A restore without a reboot was [fixed later](cold-restore-answers-again.md).
 
 **Test.** `record_from_a_snapshot_makes_the_ids_until_the_restart_suspect`.

@@ -17,6 +17,8 @@ majority, recovered and read by every coordinator. A cover needs a minimum, so n
 **What remains.** A member can score under a version before its leader has stored the new minimum. If it then stops, an aggregator that has also missed all its pings knows only the previous approval.
 That takes a crash within one round trip of the approval, or a leader that reaches no majority of committee 0 for the whole time.
 It exposes something only if a further version then reverts a regrouping while the member is down: the member is covered under cohorts that it had approved before.
+That coordinator has the same inputs if the member stopped before the regrouping, and must then cover it. So only the rejected last option separates the two.
+`known_issue_coordinator_that_has_missed_the_approval_covers_the_owner` is expected to fail.
 
 **Review.** The independent reviewer of the design, a model, asked about an owner that is down across the upgrade, and one without holders. The first has a minimum without a hash, for which the earlier
 inference applies. The second signs a withdrawal, which has the hash too.

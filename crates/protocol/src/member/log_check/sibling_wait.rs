@@ -140,17 +140,13 @@ impl LogCheck {
         };
         let lead_ms = self.get_max_sibling_lead_ms();
         let ids = match wait.heard {
-            // The restart is in the history of a run that this node has heard only after the others.
-            Some((heard_ms, heard_at)) if heard_at.saturating_add(age) > now => {
-                let earlier_ms = (heard_at.saturating_add(age) - now) / MILLISECOND;
-                (self.own_ids).compute_id_range(heard_ms.saturating_sub(earlier_ms), 0, lead_ms)
-            }
-            Some((heard_ms, heard_at)) => {
+            Some((heard_ms, heard_at)) if heard_at.saturating_add(age) <= now => {
                 let silence_ms = (now - heard_at - age) / MILLISECOND;
                 (self.own_ids).compute_sibling_ids(Some(heard_ms), silence_ms, lead_ms)
             }
-            // No monotonic clock shows for how long the siblings have served without this process.
-            None => {
+            // No monotonic clock shows for how long the siblings have served without this process. If it has heard
+            // the majority only after the restart, those runs are the new ones, whose clocks may be ahead.
+            _ => {
                 let restarted_ms = unix_ms.saturating_sub(age / MILLISECOND);
                 let end_ms = self.own_ids.compute_id_range(restarted_ms, 0, lead_ms).end;
                 wait.clock_dated_ids.raise_end(end_ms, unix_ms);

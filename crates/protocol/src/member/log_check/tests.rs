@@ -75,6 +75,16 @@ impl Scenario {
         status
     }
 
+    /// Sends a status without votes for the admitted run of each of `aggregators`, which raises no saved position.
+    fn repeat_statuses(&mut self, aggregators: Range<u8>, epoch: u32) {
+        for acceptor in aggregators.map(get_address) {
+            let run_id = self.check.get_run_id(acceptor).unwrap();
+            let mut status = create_status(run_id, epoch, &self.history);
+            status.synced.position.vote_count = 0;
+            self.check.check_status(acceptor, &status, 3, 0);
+        }
+    }
+
     /// Reads the clock once a second from `start_s` on, and returns whether that dates a loss.
     fn run_clock(&mut self, start_s: u64, duration_s: u64) -> bool {
         let mut has_loss = false;
@@ -126,7 +136,10 @@ fn restart_is_a_loss_exactly_if_most_disks_are_behind() {
         ([None; 3], true),
     ] {
         let mut scenario = Scenario::start();
+        // Runs that the new process hears show that its record is not from a snapshot.
         scenario.restart_gateway();
+        scenario.run_clock(NOW_S, 1);
+        scenario.repeat_statuses(0..2, 1);
         scenario.add_restart(3, disks, true);
         // A later power failure on the resulting disks conceals nothing.
         scenario.add_restart(4, [Some((3, 0)); 3], true);
@@ -457,6 +470,8 @@ fn record_of_an_earlier_founding_suspects_no_id_that_a_sibling_has_served_since(
 fn checked_majority_serves_without_the_only_aggregator_that_has_the_newest_restart() {
     let mut scenario = Scenario::start();
     scenario.restart_gateway();
+    scenario.run_clock(NOW_S, 1);
+    scenario.repeat_statuses(0..2, 1);
     scenario.add_restart(2, [Some((1, 10)); 3], true);
     let mut statuses = vec![create_status(50, 2, &scenario.history); 2];
     statuses[1].synced.run_id = 51;
@@ -573,11 +588,13 @@ fn node_that_was_down_suspects_the_ids_of_an_absent_sibling_until_the_restart() 
 
 #[test]
 fn record_from_a_snapshot_makes_the_ids_until_the_restart_suspect() {
-    for (node_count, is_final) in [(1, false), (1, true), (2, false), (2, true)] {
+    let stops = [(false, false), (true, false), (true, true)];
+    let cases = [1, 2].map(|node_count| stops.map(|stop| (node_count, stop)));
+    for (node_count, (is_final, has_rebooted)) in cases.into_iter().flatten() {
         let mut scenario = Scenario::start();
         scenario.check.is_stopped = is_final;
         let mut record = scenario.check.create_record(scenario.now);
-        if is_final {
+        if has_rebooted {
             record.mark_time_gap();
         }
         // The node answers an ID at NOW_S + 200, and then every machine returns to NOW_S.
@@ -596,26 +613,11 @@ fn record_from_a_snapshot_makes_the_ids_until_the_restart_suspect() {
         scenario.run_clock(NOW_S + 210, 2);
         let results = [200, 211].map(|offset_s| scenario.check_id(NOW_S + offset_s));
         let expected = [Err(Rejection::Expired), Ok(())];
-        assert_eq!(results, expected, "{node_count} nodes, final: {is_final}");
+        assert_eq!(
+            results, expected,
+            "{node_count} nodes, is_final = {is_final}, has_rebooted = {has_rebooted}"
+        );
     }
-}
-
-/// Without a reboot, these are also the inputs of a clean stop during which the aggregators' machines have rebooted.
-#[test]
-#[should_panic(expected = "the ID can get a second answer")]
-fn known_issue_a_final_record_that_is_restored_with_the_aggregators_without_a_reboot_reopens_ids() {
-    let mut scenario = Scenario::start();
-    scenario.check.is_stopped = true;
-    let snapshot = scenario.check.create_record(scenario.now);
-    // The only node answers an ID at NOW_S + 200, and then its volume and the aggregators return to NOW_S.
-    scenario.check = LogCheck::from_record(snapshot, 0, 1);
-    scenario.add_restart(2, [Some((1, 10)); 3], true);
-    scenario.start_run(0, 2);
-    scenario.run_clock(NOW_S + 210, 2);
-    assert!(
-        scenario.check_id(NOW_S + 200).is_err(),
-        "the ID can get a second answer"
-    );
 }
 
 /// The inputs are those of the final record from a snapshot, where the ID has had an answer.
@@ -666,6 +668,22 @@ fn known_issue_clocks_that_are_ahead_during_a_restart_refuse_new_ids_after_their
     assert!(scenario.check_id(NOW_S + 25).is_ok(), "a new ID is refused");
 }
 
+/// The inputs are the same if the saved time was right, and the clocks are now behind.
+#[test]
+#[should_panic(expected = "a new ID is refused")]
+fn known_issue_a_record_that_was_saved_under_clocks_that_were_ahead_refuses_new_ids_until_that_time()
+ {
+    let mut scenario = Scenario::start();
+    scenario.run_clock(NOW_S + 600, 4);
+    scenario.crash_gateway();
+    restart_without_markers(&mut scenario, NOW_S + 10);
+    scenario.run_clock(NOW_S + 11, 90);
+    assert!(
+        scenario.check_id(NOW_S + 100).is_ok(),
+        "a new ID is refused"
+    );
+}
+
 #[test]
 fn node_that_was_cut_off_for_long_suspects_the_ids_of_an_absent_sibling_until_the_restart() {
     let mut scenario = start_connected_sibling();
@@ -707,6 +725,22 @@ fn restart_that_a_node_sights_late_makes_no_later_id_suspect() {
     scenario.run_clock(NOW_S + 101, 1);
     assert_eq!(scenario.find_lookup(NOW_S + 91), Ok(Some(Lookup::AnyValue)));
     assert_eq!(scenario.find_lookup(NOW_S + 92), Ok(None));
+}
+
+#[test]
+fn restart_that_a_node_sights_late_under_clocks_that_are_ahead_makes_no_future_id_suspect() {
+    let mut scenario = start_connected_sibling();
+    scenario.check.remove_sibling(0);
+    scenario.run_clock(NOW_S + 600, 1);
+    scenario.repeat_statuses(0..3, 2);
+    scenario.add_restart(3, [Some((2, 10)); 3], true);
+    let mut status = create_status(99, 3, &scenario.history);
+    status.run_age = 10 * SECOND;
+    scenario.check.check_status(get_address(0), &status, 3, 0);
+    scenario.run_clock(NOW_S + 601, 1);
+    scenario.run_clock(NOW_S + 103, 1);
+    assert_eq!(scenario.find_lookup(NOW_S + 91), Ok(Some(Lookup::AnyValue)));
+    assert_eq!(scenario.find_lookup(NOW_S + 104), Ok(None));
 }
 
 #[test]
@@ -771,10 +805,29 @@ fn crash_outdates_the_position_of_an_idle_aggregator_only_after_a_failed_save() 
             record.mark_unbounded();
         }
         scenario.check = LogCheck::from_record(record, 0, 1);
-        restart_without_markers(&mut scenario, NOW_S + 10);
+        scenario.run_clock(NOW_S + 5, 1);
+        scenario.repeat_statuses(1..3, 1);
+        // One disk is empty, so the idle aggregator's position decides.
+        scenario.add_restart(3, [Some((1, 10)), Some((1, 10)), None], true);
+        scenario.start_run(0, 3);
+        scenario.run_clock(NOW_S + 10, 1);
         let expected = is_unbounded.then_some(Lookup::AnyValue);
         assert_eq!(scenario.find_lookup(NOW_S), Ok(expected));
     }
+}
+
+#[test]
+fn idle_marks_in_a_record_from_a_snapshot_reopen_no_id() {
+    let mut scenario = Scenario::start();
+    scenario.check.mark_idle_aggregators(0);
+    scenario.check.mark_idle_aggregators(3 * SECOND);
+    // The node answers an ID at NOW_S + 200, and then its volume and the aggregators return to NOW_S.
+    scenario.crash_gateway();
+    restart_without_markers(&mut scenario, NOW_S + 210);
+    assert_eq!(
+        scenario.find_lookup(NOW_S + 200),
+        Ok(Some(Lookup::AnyValue))
+    );
 }
 
 #[test]
