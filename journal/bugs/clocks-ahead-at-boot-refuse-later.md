@@ -8,7 +8,7 @@
 
 **Fix.** Such a restart is dated like one whose earlier runs the node has never heard, so its range falls with the clocks. That deletes the separate rule.
 
-**Test.** `restart_that_a_node_sights_late_under_clocks_that_are_ahead_makes_no_future_id_suspect`.
+**Test.** `restart_that_a_node_sights_late_under_clocks_that_are_ahead_makes_no_future_id_suspect`, which failed without the fix. Four of the tester's sequences then passed on real processes, once each.
 
 **Cost.** If the clocks were right and then step back, that range falls too, as it already did for the first sighting.
 

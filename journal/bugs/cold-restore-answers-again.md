@@ -12,7 +12,7 @@ A hash of the record in `runtime_dir` would avoid the cost below. It was not bui
 
 **Cost.** If a member's node is stopped while most aggregators reboot, its unanswered IDs from before their restart get 410, and it refuses new ones for 1 s. That already held after a crash or a reboot of that node.
 
-**Tests.** `record_from_a_snapshot_makes_the_ids_until_the_restart_suspect`, whose new cases failed without the fix, and `idle_marks_in_a_record_from_a_snapshot_reopen_no_id`.
+**Tests.** `record_from_a_snapshot_makes_the_ids_until_the_restart_suspect` and `idle_marks_in_a_record_from_a_snapshot_reopen_no_id`. Both failed without the fix. The tester's script then got 410 in 3 of 3 runs.
 
 Three tests had the inputs of this bug, and expected no suspect ID. Their restarted gateway now first hears two of the earlier runs, and their assertions are unchanged:
 `restart_is_a_loss_exactly_if_most_disks_are_behind`, `checked_majority_serves_without_the_only_aggregator_that_has_the_newest_restart` and `crash_outdates_the_position_of_an_idle_aggregator_only_after_a_failed_save`.
