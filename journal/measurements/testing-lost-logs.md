@@ -51,6 +51,7 @@ With stubs for `cargo`, `pytest`, the set-up and the lints, `.ci/run` started ev
 
 `tests/upgrade` had dropped checks that need no mixed releases: the retry, search and retraction of a device in a former form, and any new save. They are restored, and pass for all four releases.
 Still missing are a manifest change after the upgrade, and two checks that need new recordings: `identifier_count`, and the retry of a query for a grouped IMEI.
+The first two were added later; `identifier_count` is computed from the recorded export. Only `crates/http/tests/server/normalization.rs` tests retries under former rules.
 
 ## The libraries and `status`
 

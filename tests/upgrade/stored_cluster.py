@@ -50,6 +50,9 @@ class Node:
 
         return wait_until(try_request, f"{method} {path} at {self.name}", interval_s=0.05)[0]
 
+    def get_status(self):
+        return self.send_request("GET", "/v1/status").json()
+
     def run_command(self, executable, *arguments, **environment):
         command = [executable, *arguments, "--url", self.url, "--token", self.token]
         subprocess.run(command, check=True, env=os.environ | environment)

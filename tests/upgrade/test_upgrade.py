@@ -7,6 +7,7 @@ the recording, so that its query IDs are within the retention period.
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import tarfile
@@ -16,13 +17,15 @@ from pathlib import Path
 
 import pytest
 from port_ranges import lock_ports
-from record_release import BACKUP_NAME, OTHER_FORMS, create_report
+from record_release import BACKUP_NAME, COMMON_DEVICE, OTHER_FORMS, create_report
 from stored_cluster import MEMBER_COUNT, PORT_COUNT, StoredCluster
 from support.consortium import list_devices, wait_until
 
 DIRECTORY = Path(__file__).parent
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in DIRECTORY.glob("fixtures/*.tar.xz"))
 DOWNTIME_S = 5
+# A UDID has three forms, each with its own token.
+MAX_OTHER_FORM_COUNT = 2
 
 
 @pytest.fixture
@@ -63,6 +66,31 @@ def check_exports(cluster, recording):
             for report, expected in zip(reports, expected_reports, strict=True):
                 # A later release may add fields.
                 assert {key: report[key] for key in expected} == expected, node.name
+
+
+def check_identifier_counts(cluster, recording):
+    """Each index must have the identifiers of the live reports, and only other forms besides."""
+    for index, member in enumerate(recording["members"]):
+        reports = [report for report in member["export"]["reports"] if report["state"] == "live"]
+        identifiers = [identifier for report in reports for identifier in report["identifiers"]]
+        min_count = len({(identifier["type"], identifier["value"]) for identifier in identifiers})
+        if recording.get("suspension") and index == MEMBER_COUNT - 1:
+            min_count += 1  # The undisputed identifier.
+        max_count = min_count + MAX_OTHER_FORM_COUNT * sum(map(may_have_other_forms, reports))
+        for node in cluster.list_member_nodes(index):
+            wait_for_identifier_count(node, range(min_count, max_count + 1))
+
+
+def may_have_other_forms(report):
+    is_device = report["identifiers"][0]["type"] == "device"
+    return is_device and report["report_id"].startswith(("form-", "spelling"))
+
+
+def wait_for_identifier_count(node, expected_counts):
+    wait_until(
+        lambda: node.get_status()["store"]["identifier_count"] in expected_counts,
+        f"the identifier_count of {node.name} is in {expected_counts}",
+    )
 
 
 def check_sums(cluster, recording, gateway):
@@ -173,6 +201,31 @@ def check_cover(cluster, recording):
     check_sums(cluster, recording, "m02-0")
 
 
+def check_manifest_change(cluster, executable, environment):
+    """The release's organization directories must make a version that every node installs."""
+    directory = cluster.directory / "consortium"
+    environment = environment | {"NILHAVEN_EXCHANGE": directory / "exchange"}
+
+    def run_step(organization, *arguments):
+        variables = environment | {"NILHAVEN_ORG": directory / "organizations" / organization}
+        command = [executable, "manifest", *arguments]
+        return subprocess.check_output(command, text=True, env=os.environ | variables)
+
+    run_step("a0", "draft", "--rotate-seeds=m00", "--rotate-sealing-key")
+    run_step("m00", "contribute")
+    manifest_hash = re.search(r"(?m)^hash: ([0-9a-f]{64})", run_step("a0", "assemble"))[1]
+    for aggregator in ("a0", "a1", "a2"):
+        run_step(aggregator, "sign", "--hash", manifest_hash)
+    run_step("a0", "finalize")
+    cluster.nodes["a0"].run_command(executable, "manifest", "publish", **environment)
+    nodes = cluster.nodes.values()
+    wait_until(
+        lambda: all(node.get_status()["manifest_hash"] == manifest_hash for node in nodes),
+        "every node has the new version",
+    )
+    wait_for_flags(cluster.nodes["m01-0"], list_devices([COMMON_DEVICE]), MEMBER_COUNT)
+
+
 @contextlib.contextmanager
 def open_fixture(release, directory, clock_library):
     """Yields the cluster, the recording, the nodes' runtime directory and their environment."""
@@ -216,6 +269,7 @@ def test_stored_data_opens_whole(release, tmp_path, clock_library):
         check_sums(cluster, recording, "m01-1")
         check_stored_answers(cluster, recording)
         check_exports(cluster, recording)
+        check_identifier_counts(cluster, recording)
         check_access(cluster, recording)
         check_retried_saves(cluster, recording)
         if suspension := recording.get("suspension"):
@@ -234,4 +288,6 @@ def test_stored_data_opens_whole(release, tmp_path, clock_library):
         if suspension:
             check_suspension(cluster, suspension)
             check_uphold(cluster, suspension)
+        check_stored_answers(cluster, recording)
+        check_manifest_change(cluster, executable, environment)
         check_stored_answers(cluster, recording)

@@ -30,7 +30,7 @@ def find_violation(consortium):
     wait_until(lambda: siblings[0].send_request(*creation)[0] in (200, 201), "a token is created")
     wait_until(lambda: request_status() == 200, "the token is accepted")
     if not IS_CONTROL:
-        isolated.process.send_signal(signal.SIGSTOP)
+        isolated.pause()
         time.sleep(PAUSE_S)
     revocation = ("DELETE", "/v1/tokens/payments")
     wait_until(lambda: siblings[0].send_request(*revocation)[0] == 200, "the token is revoked")

@@ -20,9 +20,10 @@ def find_violation(consortium):
     gateway = querier.nodes[0]
     wait_for_verdict(querier)
     if not IS_CONTROL:
-        gateway.process.send_signal(signal.SIGSTOP)
-        threading.Timer(PAUSE_S, gateway.process.send_signal, [signal.SIGCONT]).start()
+        gateway.pause()
     sent_at = time.monotonic()
+    if not IS_CONTROL:
+        threading.Timer(PAUSE_S, gateway.process.send_signal, [signal.SIGCONT]).start()
     if not gateway.send_query(IDENTIFIERS):
         raise SetupError("the query has no response")
     latency_s = time.monotonic() - sent_at

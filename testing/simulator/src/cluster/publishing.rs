@@ -57,6 +57,12 @@ pub(super) struct MemberStore {
 }
 
 impl Cluster {
+    /// Returns the current levels of `member`.
+    pub fn get_levels(&self, member: MemberId) -> Levels {
+        let levels = &self.member_stores[usize::from(member.0)].levels;
+        *levels.lock().expect("no thread has panicked")
+    }
+
     /// Replaces every level of `member` in one write, if one of its nodes runs.
     pub fn change_levels(&mut self, member: MemberId) {
         let state = &mut self.member_stores[usize::from(member.0)];

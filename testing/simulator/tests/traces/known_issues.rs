@@ -109,6 +109,25 @@ fn known_issue_a_member_lowers_a_tally_to_one_flag() {
     assert_no_wrong_verdict(run_request(&mut cluster, request), expected);
 }
 
+#[test]
+#[should_panic(expected = "a complete verdict has")]
+fn known_issue_the_only_key_holder_that_answers_removes_its_owners_flag() {
+    let mut cluster = start_system(1);
+    while cluster.get_levels(OWNER)[0] == 0 {
+        cluster.change_levels(OWNER);
+    }
+    cluster.run_for(5 * SECOND);
+    let expected = query_tally(&mut cluster);
+    let owner_tally = Tally {
+        score_sum: cluster.get_levels(OWNER)[0].into(),
+        flagged_by: 1,
+    };
+    kill_member(&mut cluster, OWNER);
+    let (request, offset) = create_request_with_offset(&cluster, owner_tally);
+    alter_blinds(&mut cluster, offset);
+    assert_no_wrong_verdict(run_request(&mut cluster, request), expected);
+}
+
 /// The simulator's owners publish no tables under a later manifest version, as one whose rebuild is delayed.
 #[test]
 #[should_panic(expected = "the owner answers under flag keys that two former holders have")]
