@@ -4,9 +4,10 @@ import asyncio
 import os
 import signal
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 
 import pytest
 
@@ -61,11 +62,22 @@ def wait_for_flags(client, identifier, flagged_by):
     )
 
 
+def list_thread_states(pid):
+    """SIGSTOP takes effect only once each thread has run."""
+    states = []
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            states.append((path / "stat").read_text().rpartition(") ")[2][0])
+    return states
+
+
 @contextmanager
 def pause_nodes(nodes):
     for node in nodes:
         os.kill(node["pid"], signal.SIGSTOP)
     try:
+        for node in nodes:
+            wait_until(lambda pid=node["pid"]: list_thread_states(pid), {"T"}.issuperset)
         yield
     finally:
         for node in nodes:

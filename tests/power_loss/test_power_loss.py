@@ -17,6 +17,7 @@ import pytest
 from port_ranges import reserve_ports
 from support.consortium import (
     VISIBILITY_DELAY_S,
+    WAIT_TIMEOUT_S,
     Consortium,
     create_identifier,
     create_query,
@@ -29,6 +30,8 @@ from support.consortium import (
 WRITER_COUNT = 4
 MIN_NEW_COUNT = 10
 FAILED_SYNC_DURATION_S = 3
+# A member node that could not save its record refuses query IDs for this long after the power cut.
+UNSAVED_RECORD_DELAY_S = 61
 
 
 @pytest.fixture
@@ -139,6 +142,7 @@ def cut_power(consortium):
 @pytest.mark.parametrize("has_failed_syncs", [False, True])
 def test_power_loss_loses_no_report_and_changes_no_verdict(consortium, has_failed_syncs):
     clients, flag = Clients(consortium), consortium.directory / "synced/fail"
+    start_timeout_s = WAIT_TIMEOUT_S + (UNSAVED_RECORD_DELAY_S if has_failed_syncs else 0)
     for _ in range(2):
         with clients.run_load():
             if has_failed_syncs:
@@ -146,7 +150,7 @@ def test_power_loss_loses_no_report_and_changes_no_verdict(consortium, has_faile
                 time.sleep(FAILED_SYNC_DURATION_S)
             cut_power(consortium)
         flag.unlink(missing_ok=True)
-        start_nodes(consortium.list_nodes())
+        start_nodes(consortium.list_nodes(), start_timeout_s)
         for node in clients.owner.nodes:
             assert not clients.list_lost_reports(node), node.name
     assert not clients.list_changed_verdicts()

@@ -40,7 +40,7 @@ def test_old_node_that_reaches_only_another_committee_stops_answering(consortium
     save_reports(owner, [create_report(IDENTIFIERS[:1])])
     wait_for_sums(querier, [1])
 
-    old_node.process.send_signal(signal.SIGSTOP)
+    old_node.pause()
     owner.name += "-new"
     owner.generate_nodes(1)
     [new_node] = owner.nodes
@@ -71,7 +71,7 @@ def test_revocation_without_a_witness_outlives_a_start_from_older_disks(consorti
     aggregators = list_committee(consortium, 0)
     stop_nodes(aggregators, signal.SIGKILL)
     for node in nodes:
-        node.process.send_signal(signal.SIGSTOP)
+        node.pause()
         shutil.copytree(node.directory, f"{node.directory}-old")
         node.process.send_signal(signal.SIGCONT)
     # Without the fence the revocation takes effect, but is not acknowledged.

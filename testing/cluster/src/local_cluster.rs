@@ -10,11 +10,14 @@ use rustix::process::Signal;
 
 use crate::cluster_file::CLUSTER_FILE_NAME;
 use crate::files::{create_directory, remove_path, write_json};
-use crate::process::{request_exit, send_signal, spawn_node, wait_or_kill};
+use crate::process::{has_stopped, request_exit, send_signal, spawn_node, wait_or_kill};
 use crate::{ClusterError, ClusterFile, NodeInfo, PreparedCluster};
 
 /// How long a node may take to exit after SIGTERM before it is killed. A store's leader first waits up to 5 s for its covers.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A thread stops only once its disk access has ended.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
+const PAUSE_POLL_INTERVAL: Duration = Duration::from_micros(200);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const READY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const LOG_TAIL_LINES: usize = 15;
@@ -169,9 +172,18 @@ impl LocalCluster {
             .map_err(describe_process_error(name))
     }
 
-    /// Sends SIGSTOP to node `name`.
+    /// Sends SIGSTOP to node `name`, and waits until all of its threads have stopped.
     pub fn pause_node(&self, name: &str) -> Result<(), ClusterError> {
-        self.signal_node(name, Signal::STOP)
+        self.signal_node(name, Signal::STOP)?;
+        let deadline = Instant::now() + PAUSE_TIMEOUT;
+        let is_paused = || self.children.lock().get(name).map_or(Ok(true), has_stopped);
+        while !is_paused().map_err(describe_process_error(name))? {
+            if Instant::now() >= deadline {
+                return Err(describe_process_error(name)(io::ErrorKind::TimedOut.into()));
+            }
+            std::thread::sleep(PAUSE_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     /// Sends SIGCONT to node `name`.

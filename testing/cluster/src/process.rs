@@ -8,7 +8,10 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, getppid, kill_process, set_parent_process_death_signal,
+    waitid,
+};
 
 use crate::NodeInfo;
 use crate::node_configs::RUNTIME_DIRECTORY_NAME;
@@ -78,6 +81,13 @@ pub(crate) fn spawn_node(node: &NodeInfo) -> io::Result<Child> {
 /// `child` must not have been reaped, so that its process ID cannot have been reused.
 pub(crate) fn send_signal(child: &Child, signal: Signal) -> io::Result<()> {
     Ok(kill_process(Pid::from_child(child), signal)?)
+}
+
+/// Returns whether all threads of `child` have stopped or exited. It does not reap the process.
+pub(crate) fn has_stopped(child: &Child) -> io::Result<bool> {
+    let states = WaitIdOptions::STOPPED | WaitIdOptions::EXITED;
+    let options = states | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    Ok(waitid(WaitId::Pid(Pid::from_child(child)), options)?.is_some())
 }
 
 /// Sends SIGTERM, and SIGCONT in case the process is paused.

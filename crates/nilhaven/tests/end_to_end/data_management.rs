@@ -280,8 +280,7 @@ fn tokens_and_revocations_survive_empty_data_directories_and_a_restore() {
         for node in NODES {
             cluster.processes.erase_data(node).unwrap();
             if erases_token_files {
-                let config = &cluster.file.find_node(node).unwrap().config;
-                std::fs::remove_file(config.with_file_name("manifests/api-tokens.json")).unwrap();
+                cluster.erase_token_file(node);
             }
             cluster.processes.start_node(node).unwrap();
         }
@@ -298,6 +297,9 @@ fn tokens_and_revocations_survive_empty_data_directories_and_a_restore() {
         }
     };
 
+    for node in NODES {
+        cluster.wait_for_token_file(node, "operator");
+    }
     restart_with_empty_data(false);
     assert_statuses(&[config, &leaked, &leaked_later], 401);
     assert_statuses(&[&payments, &operator], 200);

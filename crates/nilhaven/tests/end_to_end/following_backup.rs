@@ -109,8 +109,7 @@ fn directory_restores_every_change_across_restarts_and_a_purged_log() {
     cluster.kill_member(MEMBER);
     for node in NODES {
         cluster.processes.erase_data(node).unwrap();
-        let config = &cluster.file.find_node(node).unwrap().config;
-        fs::remove_file(config.with_file_name("manifests/api-tokens.json")).unwrap();
+        cluster.erase_token_file(node);
         cluster.processes.start_node(node).unwrap();
     }
     wait_for_cause(&cluster, BEHIND);

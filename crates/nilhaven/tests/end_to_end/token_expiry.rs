@@ -154,26 +154,24 @@ fn restore_keeps_expiry_times_and_does_not_revive_config_as_the_last_admin() {
     let second = run(&first, "token create second --scope=admin");
     run(&second, "token revoke first");
 
-    let token_file = lose_node_files(&cluster);
+    lose_node_files(&cluster);
     let output = run(RECOVERY_TOKEN, &format!("restore {backup}"));
     assert!(
         output.contains("scope admin: none; set http.recovery_token"),
         "{output}"
     );
-    let tokens = std::fs::read_to_string(&token_file).unwrap();
-    assert!(tokens.contains("2200-01-01T00:00:00Z"), "{tokens}");
+    cluster.wait_for_token_file(NODE, "2200-01-01T00:00:00Z");
     for (token, expected) in [(config, 401), (&first, 401), (&payments, 200)] {
         assert_eq!(get_status_code(&cluster, token), expected);
     }
 }
 
-/// Restarts the node with [`RECOVERY_TOKEN`] and without its data and its token file, and returns the path of that.
-fn lose_node_files(cluster: &TestCluster) -> std::path::PathBuf {
+/// Restarts the node with [`RECOVERY_TOKEN`] and without its data and its token file.
+fn lose_node_files(cluster: &TestCluster) {
     cluster.processes.kill_node(NODE).unwrap();
     let node = cluster.file.find_node(NODE).unwrap();
     std::fs::remove_dir_all(&node.data_dir).unwrap();
-    let token_file = node.config.with_file_name("manifests/api-tokens.json");
-    std::fs::remove_file(&token_file).unwrap();
+    cluster.erase_token_file(NODE);
     cluster.set_recovery_token(NODE);
     cluster.processes.start_node(NODE).unwrap();
     wait_until("a store that is behind", || {
@@ -181,7 +179,6 @@ fn lose_node_files(cluster: &TestCluster) -> std::path::PathBuf {
         let is_behind = status.json["store"]["history"] == "behind";
         is_behind.then_some(()).ok_or(status)
     });
-    token_file
 }
 
 /// Returns a cluster whose member has lost every copy of a token's hash, and that token.

@@ -42,11 +42,7 @@ fn restarted_node_refuses_queries_provisionally_and_clients_fail_over() {
     };
     let decided_query = build_query(&["d-1"]);
     cluster.query_until_final("m00-1", &decided_query);
-    let table_path = (get_node("m00-0").config).with_file_name("manifests/api-tokens.json");
-    wait_until("the last token in the table file of m00-0", || {
-        let text = std::fs::read_to_string(&table_path).unwrap_or_default();
-        text.contains("leaked").then_some(()).ok_or(text)
-    });
+    cluster.wait_for_token_file("m00-0", "leaked");
 
     // Two of five nodes elect no leader, and a confirmation needs three confirmed siblings.
     for node in ["m00-0", "m00-2", "m00-3", "m00-4"] {

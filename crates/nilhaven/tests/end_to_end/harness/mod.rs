@@ -170,6 +170,27 @@ impl TestCluster {
         std::fs::write(path, text.replace("[http]", &section)).unwrap();
     }
 
+    fn get_token_file_path(&self, name: &str) -> PathBuf {
+        let config = &self.file.find_node(name).unwrap().config;
+        config.with_file_name("manifests/api-tokens.json")
+    }
+
+    /// Deletes the token file of a killed node. The node writes it in the background, so it may have none yet.
+    pub fn erase_token_file(&self, name: &str) {
+        if let Err(error) = std::fs::remove_file(self.get_token_file_path(name)) {
+            assert_eq!(error.kind(), std::io::ErrorKind::NotFound);
+        }
+    }
+
+    /// Waits until the token file of node `name` contains `expected`.
+    #[track_caller]
+    pub fn wait_for_token_file(&self, name: &str, expected: &str) {
+        wait_until(&format!("{expected:?} in the token file of {name}"), || {
+            let text = std::fs::read_to_string(self.get_token_file_path(name)).unwrap_or_default();
+            text.contains(expected).then_some(()).ok_or(text)
+        });
+    }
+
     /// Starts killed nodes, and waits until they are ready.
     pub fn restart_nodes(&self, names: &[&str]) {
         for name in names {

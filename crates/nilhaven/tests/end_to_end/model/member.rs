@@ -117,7 +117,6 @@ impl Member {
     pub fn copy_disks(&self, has_token_file: bool) {
         for node in NODES {
             self.cluster.processes.pause_node(node).unwrap();
-            self.wait_until_paused(node);
             for path in self.list_disk_paths(node, has_token_file) {
                 let mut command = Command::new("cp");
                 command.arg("-a").arg(&path).arg(get_copy_path(&path));
@@ -125,18 +124,6 @@ impl Member {
             }
             self.cluster.processes.resume_node(node).unwrap();
         }
-    }
-
-    fn wait_until_paused(&self, node: &str) {
-        let pid = self.cluster.processes.get_pid(node).unwrap();
-        wait_until("every thread to stop", || {
-            let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
-            let is_paused = threads.all(|thread| {
-                let status = fs::read_to_string(thread.path().join("status"));
-                status.map_or(true, |text| text.contains("State:\tT"))
-            });
-            is_paused.then_some(()).ok_or(node)
-        });
     }
 
     /// Kills `nodes`, and starts them on the copies of [`Self::copy_disks`], or else on empty disks.
