@@ -27,7 +27,7 @@ impl Poller<'_> {
             for &querier in &self.running {
                 let node = &get_member_node(self.cluster, querier).name;
                 let response = self.cluster.query_once(node, &build_query(&DEVICES));
-                if response.status == 200 {
+                if response.json["status"] == "verdict" {
                     let counted = list_flagged_indices(&response.json);
                     assert_eq!(
                         response.json["members_counted"],
