@@ -7,6 +7,7 @@
 | `test_power_loss_loses_no_report_and_changes_no_verdict[True]` timed out, in 1 of 9 further runs too. | After failed saves and a power cut, member nodes [refuse queries for 61 s](crash-forgets-last-answer.md). The test waited 60 s for each node, and passed only if the aggregators, which it waits for first, took over a second. In the failed run, all nodes were ready when the wait ended. | That case waits 61 s longer. A failed wait prints every node's status. |
 | `token_that_the_store_may_have_lost_gets_503_until_the_loss_is_accepted` found no `api-tokens.json` to delete. | A node writes that copy of its table in the background. Two more helpers deleted it likewise, and two tests relied on its content. | `erase_token_file` accepts a missing file, and `wait_for_token_file` waits for the content. |
 | `polling_isolates_an_uncovered_member_with_cohort_size_one` panicked when its nodes were paused. | Its poller took status 200 for a verdict, but a refusal has that status too. Any lost query failed it, and the test that shares the poller. | It reads the body's `status`. |
+| `test_consoles_show_what_a_second_absence_does` saw `degraded` for 30 s, at a load average of 500. | Syncs had been slow during earlier tests, and that fault lasts for 60 s without queries. | The three tests that expect `ready` first wait until the node has no fault. |
 | Tests that pause a node and then expect no answer, or copy its disk; also the old disks of `nilhaven bench` | `kill` returns before SIGSTOP has stopped every thread. | `pause_node`, `Node.pause` and the Python client's `pause_nodes` wait for the stop. |
 | Two reproductions with expiring reports | Their set-up had to take under 20 s, and their bugs end at midnight UTC. | The set-up has 60 s, and starts after a midnight that is near. |
 

@@ -30,6 +30,10 @@ class Node:
         headers = {"Authorization": f"Bearer {self.token}"}
         return requests.request(method, self.url + path, json=body, headers=headers, timeout=30)
 
+    def wait_for_health(self):
+        """A fault from a busy disk in an earlier test lasts for 60 s after the last query."""
+        wait_until(lambda: not self.send_request("GET", "/v1/status").json()["faults"], 180)
+
     def query_device(self, device):
         body = {"identifiers": [{"type": "device", "value": device}]}
         return self.send_request("POST", "/v1/verdicts", body).json()

@@ -412,6 +412,7 @@ def test_covered_members_flag_survives_its_outage(cluster, page):
 
 def test_member_sees_refusals_but_not_who_is_absent(cluster, page):
     node = cluster.members[0][1]
+    node.wait_for_health()
     sign_in(page, node)
     form = page.locator("#query-form")
     fill_identifier(form, "device", "d-17")
@@ -468,6 +469,7 @@ def test_aggregator_shows_member_health_and_no_forms(cluster, page):
 
 
 def test_consoles_show_what_a_second_absence_does(cluster, page):
+    cluster.aggregators[0].wait_for_health()
     sign_in(page, cluster.members[1][0])
     expect(page.locator("#coverage")).to_contain_text("Safe for maintenance")
     with pause_nodes(cluster.members[1]):
@@ -498,6 +500,7 @@ def test_aggregator_outage_is_attributed_to_aggregators(cluster, page):
 
 def test_unreachable_node_is_marked_as_stale(cluster, page):
     node = cluster.members[3][0]
+    node.wait_for_health()
     sign_in(page, node)
     expect(page.locator("#readiness")).to_have_text("ready, no recent queries")
     with pause_nodes([node]):
