@@ -8,6 +8,8 @@
 | Accounts under `ABA,DDA` or `ISPB,Agencia,Conta` were ignored too. | `DDA` and `ISPB` were unknown names. | They stop a screening, as `routing` beside `account` does. | `a_screening_notices_an_account_in_the_columns_of_its_country` |
 | With `--country`, a column `Tax number` with `612 345 678` stopped a screening. | The groups are those of a valid phone number. | A column whose whole name is that of a tax or company number has no national phone numbers. `VAT contact` still does. | `a_column_that_is_named_for_tax_numbers_has_no_phone_numbers` |
 
+The first list of such names had `TFN`, which also abbreviates "telephone" in Swedish. The independent tester of this fix, a model, got a wrong `clear` from it. It is removed, and so is `ABN`, which can abbreviate "subscriber".
+
 **Cost.** A screening whose ignored column has a stray address now needs `--column ignore=NAME`.
 
 ## What stays open

@@ -100,7 +100,7 @@ pub(super) fn is_tax_number_name(name: &str) -> bool {
     static NAME: LazyLock<Regex> = LazyLock::new(|| {
         compile_pattern(
             r"(?ix)^(\pL+[\W_])?
-                (tax(payer)?|vat|steuer|ust|tva|btw|ssn|siren|siret|ni[fp]|utr|abn|acn|tfn|cvr|kvk|org(anisations?)?[\W_]?n(r|ummer))
+                (tax(payer)?|vat|steuer|ust|tva|btw|ssn|siren|siret|ni[fp]|utr|acn|cvr|kvk|org(anisations?)?[\W_]?n(r|ummer))
                 ([\W_]*(id|no|nr|num(ber|mer)?|code))*\W*$",
         )
     });

@@ -387,7 +387,15 @@ fn a_column_that_is_named_for_tax_numbers_has_no_phone_numbers() {
         for name in ["Tax number", "vat_no", "Steuernummer", "SIREN", "taxNumber"] {
             assert_eq!(check_column(first_column, name), "", "{name}");
         }
-        for name in ["taxi", "Tax office phone", "VAT contact", "private"] {
+        for name in [
+            "taxi",
+            "Tax office phone",
+            "VAT contact",
+            "private",
+            "Tfn",
+            "Tfn nr",
+            "Abn nr",
+        ] {
             assert_ne!(check_column(first_column, name), "", "{name}");
         }
     }
