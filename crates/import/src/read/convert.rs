@@ -132,8 +132,9 @@ impl RowValues {
         let parse_time =
             |text: &str| parse_with_earlier_offset(text, options.date_order, &options.time_zone);
         let mut report = self.build_report(report_id, identifiers.valid, options, parse_time)?;
-        identifiers.cause_if_new =
-            (identifiers.cause_if_new).or_else(|| self.find_offset_change(options));
+        identifiers.cause_if_new = (identifiers.cause_if_new)
+            .or_else(|| self.find_offset_change(options))
+            .or_else(|| self.find_minor_unit_code(options));
         (report.set_victims(identifiers.victims)).map_err(|error| error.to_string())?;
         // The node does not check this under the import allowance.
         if let Err(error) = report.check_confirmation_time(jiff::Timestamp::now().as_millisecond())
@@ -195,6 +196,18 @@ impl RowValues {
         [Field::ConfirmedAt, Field::ExpiresAt]
             .into_iter()
             .find_map(|field| self.parse_value(field, parse_time).err())
+    }
+
+    /// Returns the cause if `amount` has a currency such as `GBp`. An earlier release may have saved it in major units.
+    fn find_minor_unit_code(&self, options: &ReadOptions) -> Option<String> {
+        self.get_value(Field::Amount)?;
+        let code = (self.get_value(Field::Currency)).or(options.currency.as_deref())?;
+        matches!(code.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z', b'a'..=b'z']).then(|| {
+            format!(
+                "currency: {code} may name the minor unit, such as pence or cents; write {}, and give an amount in minor units as amount_minor",
+                code.to_ascii_uppercase()
+            )
+        })
     }
 
     fn read_identifiers(&self, options: &ReadOptions) -> Result<RowIdentifiers, String> {

@@ -97,3 +97,42 @@ async fn a_time_within_an_offset_change_is_rejected_unless_its_row_is_saved() {
         assert_eq!(member.lock().reports.len(), index + 1);
     }
 }
+
+#[tokio::test]
+async fn an_amount_in_pence_is_rejected_unless_its_row_is_saved() {
+    let (client, member) = start_member().await;
+    let import_row = async |columns: &str, row: &str| {
+        let content = format!("category,confirmed_at,device,{columns}\nother,2024-01-05,{row}\n");
+        let directory = TempDir::new().unwrap();
+        let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+        fs::write(&job.input_path, content).unwrap();
+        let options = ReadOptions {
+            currency: Some("USd".to_owned()),
+            ..ReadOptions::default()
+        };
+        let reader = ReportReader::open(&job.input_path, options).unwrap();
+        let summary = import_file(&client, reader, &job, |_, _, _| {}).await;
+        let rejection = summary.unwrap().first_rejections.pop();
+        rejection.map(|rejection| rejection.cause)
+    };
+    for (columns, row, expected) in [
+        ("amount,currency", "d-1,1250,GBp", "currency: GBp may name"),
+        ("amount", "d-1,1250", "currency: USd may name"),
+    ] {
+        let cause = import_row(columns, row).await.expect(row);
+        assert!(cause.starts_with(expected), "{cause}");
+    }
+    assert_eq!(member.lock().reports.len(), 0);
+    for (columns, row, report_count) in [
+        // This saves what an earlier release read from the next row.
+        ("amount,currency", "d-1,1250,GBP", 1),
+        ("amount,currency", "d-1,1250,GBp", 1),
+        ("amount,currency", "d-2,1250,gbp", 2),
+        ("amount,currency", "d-3,1250,Gbp", 3),
+        ("amount_minor,currency", "d-4,1250,GBp", 4),
+        ("amount,currency", "d-5,,GBp", 5),
+    ] {
+        assert_eq!(import_row(columns, row).await, None, "{row}");
+        assert_eq!(member.lock().reports.len(), report_count, "{row}");
+    }
+}
