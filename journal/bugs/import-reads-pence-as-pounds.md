@@ -8,4 +8,4 @@
 
 **Cost.** A row that an earlier release saved stays a duplicate, with its amount, until it is amended.
 
-**Test.** `an_amount_in_pence_is_rejected_unless_its_row_is_saved`.
+**Test.** `an_amount_in_pence_is_rejected_unless_its_row_is_saved`, which fails without the fix.

@@ -28,4 +28,4 @@ close to the noise between seeds, so the two changes together are the best lead.
 A query that reaches its batch under about 70 ms before its cut-off still often omits a member.
 
 **Tests.** `known_issue_verdicts_omit_running_members_at_the_peak` and `known_issue_verdicts_omit_running_members_during_a_partial_partition` in the simulator,
-and `rolling_upgrade_omits_members` in `tests/known_issues`, which are expected to fail.
+and `rolling_restart_omits_members` in `tests/known_issues`, which are expected to fail.
