@@ -8,6 +8,9 @@
 
 **Fix.** A process that has not heard a majority of the earlier runs trusts no record of them across a restart without markers.
 
+The first version applied that only to a committee that the node had seen in use. Its independent tester, a model, then got a second answer from copies that preceded the first query, in 3 of 3 runs.
+The rule now applies to an unused committee too, and `record_from_before_the_first_query_reopens_no_id` shows it. That tester also found that a clean stop now suffices for [a refusal after wrong clocks](clocks-ahead-at-boot-refuse-later.md#what-remains).
+
 A hash of the record in `runtime_dir` would avoid the cost below. It was not built: it adds a file to every save, and its absence would have to be saved in the record too.
 
 **Cost.** If a member's node is stopped while most aggregators reboot, its unanswered IDs from before their restart get 410, and it refuses new ones for 1 s. That already held after a crash or a reboot of that node.

@@ -350,14 +350,15 @@ impl LogCheck {
             }
             undated.has_unsaved_positions |= found.has_unsaved_positions;
             undated.has_missed_restarts |= found.has_missed_restarts;
-            for mut restart in unmarked {
-                // Even a final record may be from a snapshot, and precede later answers.
-                restart.has_outdated_positions |=
-                    heard.is_none() && (log.has_time_gap || !restart.has_unknown_runs);
-                let may_have_old_record = heard.is_none() && restart.has_outdated_positions;
-                if self.node_count > 1 || restart.has_unknown_runs || may_have_old_record {
-                    (log.sibling_wait.get_or_insert_default()).add_restart(&restart, heard);
-                }
+        }
+        for mut restart in unmarked {
+            // Even a final record may be from a snapshot, and precede later answers or the first query.
+            restart.has_outdated_positions |=
+                heard.is_none() && (log.has_time_gap || !restart.has_unknown_runs);
+            let may_have_old_record = heard.is_none() && restart.has_outdated_positions;
+            let needs_siblings = log.is_used && (self.node_count > 1 || restart.has_unknown_runs);
+            if needs_siblings || may_have_old_record {
+                (log.sibling_wait.get_or_insert_default()).add_restart(&restart, heard);
             }
         }
         log.continuity

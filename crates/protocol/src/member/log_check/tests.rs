@@ -817,6 +817,30 @@ fn crash_outdates_the_position_of_an_idle_aggregator_only_after_a_failed_save() 
 }
 
 #[test]
+fn record_from_before_the_first_query_reopens_no_id() {
+    let start_unused_runs = |scenario: &mut Scenario, epoch: u32| {
+        for aggregator in 0..3 {
+            let run_id = 100 * epoch + u32::from(aggregator);
+            let mut status = create_status(run_id, epoch, &scenario.history);
+            status.synced.position.vote_count = 0;
+            (scenario.check).check_status(get_address(aggregator), &status, 3, 0);
+        }
+    };
+    let mut scenario = Scenario::default();
+    scenario.add_restart(1, [None; 3], true);
+    start_unused_runs(&mut scenario, 1);
+    scenario.run_clock(NOW_S, 1);
+    assert_eq!(scenario.check_id(NOW_S), Ok(()));
+    // The node answers an ID at NOW_S + 200, and then every volume returns to NOW_S.
+    scenario.restart_gateway();
+    scenario.add_restart(2, [Some((1, 0)); 3], true);
+    start_unused_runs(&mut scenario, 2);
+    scenario.run_clock(NOW_S + 210, 2);
+    let results = [200, 211].map(|offset_s| scenario.check_id(NOW_S + offset_s));
+    assert_eq!(results, [Err(Rejection::Expired), Ok(())]);
+}
+
+#[test]
 fn idle_marks_in_a_record_from_a_snapshot_reopen_no_id() {
     let mut scenario = Scenario::start();
     scenario.check.mark_idle_aggregators(0);
