@@ -176,7 +176,10 @@ public final class Pacs008Check {
     private static Optional<IdentifierType> inferPartyIdType(Element other, boolean isPix) {
         boolean isLei = findText(other, "SchmeNm").isEmpty()
                 && findText(other, "Id").filter(id -> id.matches("(?=.*[A-Z])[A-Z0-9]{18}[0-9]{2}")).isPresent();
+        // PAN is also the scheme of India's Permanent Account Number.
+        boolean isTaxId = findText(other, "Id").filter(id -> id.matches("[A-Z]{5}[0-9]{4}[A-Z]")).isPresent();
         return findSchemeType(other, "SchmeNm")
+                .filter(type -> !(isTaxId && type.equals(IdentifierType.CARD)))
                 .or(() -> Optional.of(IdentifierType.LEI).filter(type -> isLei))
                 .or(() -> Optional.of(IdentifierType.PIX).filter(type -> isPix));
     }

@@ -17,3 +17,6 @@
 **A third time.** The independent tester of the clients, a model, got `CLEAR` for a party's ID with the scheme `TELE`, an LEI without a scheme, and a card as the account, which was queried as a US account.
 Proxies, accounts and parties now share one table of schemes, and a branch's own code is queried beside the agent's. An unknown scheme of an account still gives a domestic account, since banks have their own names for that.
 The same test has these cases, except the IFSC.
+
+That fix took India's tax ID, whose scheme is also `PAN`, for an invalid card, so such a creditor got no verdict. The independent tester of the fix, a model, found it.
+A party's ID of that form is now skipped: `test_the_example_takes_no_indian_tax_id_for_a_card`.

@@ -128,6 +128,13 @@ def test_the_example_clears_no_creditor_with_an_unchecked_identifier(
     wait_for_results(run_example, message, ["CLEAR", "SUSPICIOUS", expected])
 
 
+def test_the_example_takes_no_indian_tax_id_for_a_card(run_example):
+    tax_id = CARD_ID.replace("4539148803436467", "ABCPE1234F")
+    for party_id, expected in [(tax_id, "CLEAR"), (CARD_ID, "SUSPICIOUS")]:
+        message = MESSAGE.replace(CONTACT, f"<Id><PrvtId>{party_id}</PrvtId></Id>")
+        wait_for_results(run_example, message, ["CLEAR", "SUSPICIOUS", expected])
+
+
 def test_the_example_rejects_other_documents(run_example):
     for message, cause in [
         (MESSAGE.replace("pacs.008", "pacs.009"), "exactly one pacs.008"),

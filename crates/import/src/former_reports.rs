@@ -2,7 +2,9 @@
 //! differently or accepted more.
 
 use futures::{StreamExt, TryStreamExt};
-use nilhaven_api::{NormalizedIdentifier, ProblemCode, ReportRecord, Role, Rules, ValidReport};
+use nilhaven_api::{
+    DERIVED_ID_PREFIX, NormalizedIdentifier, ProblemCode, ReportRecord, Role, Rules, ValidReport,
+};
 use nilhaven_client::ClientError;
 
 use crate::{
@@ -111,7 +113,10 @@ async fn reconcile_report(
         if let Some(trimmed_id) = get_trimmed_id(report) {
             adopt_trimmed_id(uploader, report, trimmed_id.to_owned()).await?;
         }
+        // A token that cannot read reports may ask only about a derived ID.
+        let is_derived = report.report_id.starts_with(DERIVED_ID_PREFIX);
         let is_invalid = parsed.cause_if_new.is_some()
+            && !(is_derived && has_report_id(uploader, &report.report_id).await?)
             && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing;
         Ok::<_, ClientError>(parsed.cause_if_new.take().filter(|_| is_invalid))
     };

@@ -93,7 +93,10 @@ async fn a_time_within_an_offset_change_is_rejected_unless_its_row_is_saved() {
             import_row(&device, &times.replace("{}", offset)).await,
             None
         );
-        assert_eq!(import_row(&device, &local_times).await, None);
+        for forbids_reads in [true, false] {
+            member.lock().forbids_reads = forbids_reads;
+            assert_eq!(import_row(&device, &local_times).await, None);
+        }
         assert_eq!(member.lock().reports.len(), index + 1);
     }
 }
