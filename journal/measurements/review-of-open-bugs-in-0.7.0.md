@@ -71,5 +71,6 @@ The reviewer also read the tests that were last changed for this release, except
 | [The scan of stores](../bugs/promise-scan-was-blind.md) | Stricter. The raw search is unchanged, and each new rule has a positive control. |
 | [The wait after a power loss](../bugs/tests-raced-with-the-nodes.md), from 60 to 121 s with failed syncs | A longer limit, but the former one was below the documented refusal of 61 s. The case without failed syncs keeps 60 s. |
 | Token files, pauses and the expiry's set-up | As strict. The wait for the token file covers only a creation, so the last revocation is still tested at once. |
+| Console tests wait for earlier faults to end, and short runs of `bench` take 6 s instead of 2 | Longer waits in tests that assert no speed. A fault that never ends, or a wrong answer, still fails them. |
 | The differencing poller skips refusals | As strict for privacy: every verdict is still checked, and each member must get the expected one. |
 | [Three tests of the log check](../bugs/cold-restore-answers-again.md) | Their former input was a wrong answer's, and is now tested with the opposite result. Their added statuses raise no position, so the saved record still decides. The test of idle marks fails if the marks are ignored. |
