@@ -25,8 +25,8 @@ None of the rejected ones was built or measured.
 | the API | The state `suspended`, and `suspended_identifiers` | Only the field: a program that reads `live` would take the report for counting. |
 | the migration | A log entry for each page of disputes, which is also the restore of an old backup | At the start of each node: nodes are upgraded at different log positions. The old operations keep their code for the same reason. |
 
-The migration gives a report its own expiry back under the next revision, so that a backup from before it is a duplicate and no conflict. A restored amendment with that number replaces it. It suspends every report that the dispute
-lists, also one whose suspension an amendment had ended. Until its entry is applied, about a second after the store is ready, reads show the old expiry.
+The migration gives a report its own expiry back under the next revision, so that a backup from before it is a duplicate and no conflict. A restored amendment with that number replaces it. It spares a report
+[whose suspension an amendment had ended](../bugs/upgrade-suspends-reinstated-report.md), unlike a restore into a store that lacks the decision. Until its entry is applied, about a second after the store is ready, reads show the old expiry.
 
 ## Costs
 

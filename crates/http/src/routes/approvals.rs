@@ -80,6 +80,9 @@ impl Requester {
             "another admin must first run {}",
             Vec::from_iter(commands).join(" or ")
         );
+        if actions.len() > 1 {
+            detail += "; a restore needs `accept_loss`, and a backup needs `export`";
+        }
         if is_unverified {
             let cause = "the approval may have been withdrawn, because the store cannot rule out old disks until the aggregators answer";
             let detail = format!("{cause}; to proceed without them, {detail}");

@@ -233,7 +233,7 @@ impl Transaction<'_> {
             SavedDispute::MatchedV4(dispute, receipt) => {
                 self.migrate_dispute(dispute.receipt.notice.compute_id())?;
                 self.merge_receipt(receipt.as_ref())?;
-                self.merge_dispute_v4(dispute)
+                self.merge_dispute_v4(dispute, false)
             }
             SavedDispute::Matched(part) => {
                 self.migrate_dispute(part.dispute.compute_id())?;

@@ -4,6 +4,7 @@
 //! No node creates the operations of that format any more. They keep their effect because the nodes of
 //! a group are upgraded at different log positions. For the same reason a log entry migrates the rows.
 
+use std::collections::HashMap;
 use std::io;
 
 use nilhaven_api::limits::MAX_REVISION;
@@ -46,6 +47,15 @@ struct Suspension {
     pub former_expires_at_ms: Option<i64>,
 }
 
+impl Suspension {
+    fn has_set_expiry_of(&self, report: &StoredReport) -> bool {
+        // A client may have written the time back in whole seconds.
+        let time_ms = self.expires_at_ms;
+        ([time_ms, time_ms - time_ms.rem_euclid(1000)].map(Some))
+            .contains(&report.content.expires_at_ms)
+    }
+}
+
 /// A report's suspension, which lasts until each of the disputes that asked for it is decided.
 #[derive(Serialize, Deserialize)]
 struct SharedSuspension {
@@ -62,13 +72,26 @@ impl Transaction<'_> {
             for suspension in &dispute.suspensions {
                 self.delete_row(Table::SuspendedV4, suspension.report_id.as_bytes());
             }
-            self.merge_dispute_v4(&dispute)?;
+            self.merge_dispute_v4(&dispute, true)?;
         }
         Ok(())
     }
 
     /// Gives the reports of `dispute` their own expiry back, and merges it as a current dispute.
-    pub(super) fn merge_dispute_v4(&mut self, dispute: &MatchedDisputeV4) -> io::Result<()> {
+    /// `is_migration` is whether it is this store's own row.
+    pub(super) fn merge_dispute_v4(
+        &mut self,
+        dispute: &MatchedDisputeV4,
+        is_migration: bool,
+    ) -> io::Result<()> {
+        let NoticeId(id) = dispute.receipt.notice.compute_id();
+        let saved = self.read_row::<MatchedDispute>(Table::Matched, &id)?;
+        // Only in a store that has applied the decision does a live report show that an amendment has ended it.
+        let has_applied_decision =
+            is_migration || saved.is_some_and(|saved| saved.decision == dispute.decision);
+        let suspensions: HashMap<_, _> = (dispute.suspensions.iter())
+            .map(|suspension| (&suspension.report_id, suspension))
+            .collect();
         let mut part = DisputePart {
             dispute: MatchedDispute {
                 decision: dispute.decision,
@@ -82,7 +105,10 @@ impl Transaction<'_> {
         };
         for report_id in &dispute.report_ids {
             let is_affected = match dispute.decision {
-                Some(Decision::Suspend) => true,
+                Some(Decision::Suspend) => {
+                    let suspension = suspensions.get(report_id).copied();
+                    !(has_applied_decision && self.is_counted_again(report_id, suspension)?)
+                }
                 // The row does not say which reports the decision has spared.
                 Some(Decision::Retract) => {
                     (self.read_record(report_id)?).is_some_and(|record| record.is_erased)
@@ -100,15 +126,30 @@ impl Transaction<'_> {
             .try_for_each(|suspension| self.restore_own_expiry(suspension, is_lifted))
     }
 
+    /// Returns whether the report is live because a client has changed its expiry since `suspension`, or without one.
+    fn is_counted_again(
+        &self,
+        report_id: &str,
+        suspension: Option<&Suspension>,
+    ) -> io::Result<bool> {
+        let Some((report, ReportState::Live)) = self.read_live_or_expired_report(report_id)? else {
+            return Ok(false);
+        };
+        let is_ended = suspension.is_none_or(|suspension| {
+            report.content.revision > suspension.former_revision
+                && !suspension.has_set_expiry_of(&report)
+        });
+        // The migration of another dispute may have given the expiry back.
+        let migrated = self.read_row::<u64>(Table::MigratedRevision, report_id.as_bytes())?;
+        Ok(is_ended && migrated.is_none())
+    }
+
     /// Undoes `suspension` in its report, under the next revision. With `is_lifted`, only a backup that
     /// has read the report before the decision can still have it.
     fn restore_own_expiry(&mut self, suspension: &Suspension, is_lifted: bool) -> io::Result<()> {
-        // A client may have written the suspension's time back in whole seconds.
-        let time_ms = suspension.expires_at_ms;
-        let times_ms = [time_ms, time_ms - time_ms.rem_euclid(1000)].map(Some);
         match self.read_live_or_expired_report(&suspension.report_id)? {
             Some((report, state))
-                if times_ms.contains(&report.content.expires_at_ms)
+                if suspension.has_set_expiry_of(&report)
                     && report.content.expires_at_ms != suspension.former_expires_at_ms
                     && (!is_lifted || report.content.revision <= suspension.former_revision) =>
             {

@@ -98,6 +98,31 @@ async fn migration_keeps_two_suspensions_of_one_report_apart() {
 }
 
 #[tokio::test]
+async fn migration_keeps_the_flags_of_a_report_whose_suspension_an_amendment_has_ended() {
+    let mut machine = Machine::new().await;
+    // Both disputes share the suspension of each report.
+    let ids = [0, 1].map(|number| machine.receive_dispute_v4(number, TOKEN));
+    for id in ids {
+        machine.decide_dispute_v4(id, Suspend, NOW_MS);
+    }
+    machine.apply_operation(create_amendment("a", &[1, 2], 3));
+    assert_eq!(machine.count_flags(), [1, 1]);
+    let disputes = machine.back_up_disputes();
+    // Several nodes can propose the migration.
+    for _ in 0..2 {
+        machine.restore_backup(&disputes);
+        assert_eq!(machine.count_flags(), [1, 1]);
+    }
+    for id in ids {
+        assert_eq!(machine.read_disputed_reports(id).suspended_count, 1);
+    }
+    for (id, expected) in ids.into_iter().zip([[1, 1], [2, 1]]) {
+        machine.decide_dispute(id, Uphold, NOW_MS);
+        assert_eq!(machine.count_flags(), expected);
+    }
+}
+
+#[tokio::test]
 async fn migration_repeats_no_retraction() {
     let mut source = Machine::new().await;
     let id = source.receive_dispute_v4(0, TOKEN);
@@ -197,4 +222,21 @@ async fn restored_amendment_replaces_the_migrated_revision_of_the_same_number() 
         assert_eq!(outcomes, expected.map(Outcome::Save));
         assert_eq!(machine.count_flags(), [0, 0]);
     }
+}
+
+/// See journal/bugs/upgrade-suspends-reinstated-report.md.
+#[tokio::test]
+#[should_panic(expected = "the restore has suspended the report again")]
+async fn known_issue_restored_backup_suspends_a_reinstated_report() {
+    let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
+    let id = source.receive_dispute_v4(0, TOKEN);
+    source.decide_dispute_v4(id, Suspend, NOW_MS);
+    source.apply_operation(create_amendment("a", &[1, 2], 3));
+    let (reports, disputes) = (source.back_up_reports(), source.back_up_disputes());
+    restored.restore_backup(&[&disputes[..], &reports, &disputes].concat());
+    assert_eq!(
+        restored.count_flags(),
+        source.count_flags(),
+        "the restore has suspended the report again"
+    );
 }
