@@ -40,8 +40,8 @@ An export of an amended report now has the checksum, like a plaintext backup.
 
 **Limits.**
 
-- Amendments and purges of 0.6.0 have neither fact in their backups. The earlier rules decide among such files, and [a doubt is a conflict](../bugs/restore-guesses-order-of-old-backups.md).
-- A row [from a source file](../bugs/rebuild-from-source-file-gives-false-conflict.md) with other content is a conflict. A first revision from after a loss yields [to an amendment without an origin](../bugs/amendment-without-provenance-overwrites-reused-id.md) only if that extends it, and never to one of 0.6.0.
+- Amendments and purges of 0.6.0 have neither fact in their backups. The earlier rules decide among such files, and [a doubt is a conflict](../bugs/restore-guesses-order-of-old-backups.md) unless a later loss explains the difference.
+- A row [from a source file](../bugs/rebuild-from-source-file-gives-false-conflict.md) with other content is a conflict. A first revision from after a loss yields [to an amendment without an origin](../bugs/amendment-without-provenance-overwrites-reused-id.md) only if that extends it.
 - A report that was restored from such a backup and amended again has the checksum of a later revision. The store marks that as assumed, and decides no conflict by it. Release 0.6.0 made no such mark,
   so its rows can give a false conflict, which keeps the member's report.
 - Two reports whose first revisions differ only in their levels count as one.

@@ -37,7 +37,6 @@ use crate::{
     upload::{Uploader, stream_batches},
 };
 
-const SUMMARY_CONFLICT_COUNT: usize = 10;
 const MAX_RESTORE_ATTEMPTS: usize = 3;
 
 /// The files of a restore.
@@ -102,7 +101,7 @@ pub struct RestoreSummary {
     pub retractions: u64,
     /// Outcomes of which the member has the same revision with other content, which it keeps.
     pub outcome_conflicts: u64,
-    /// The first few IDs with the outcome `conflict`.
+    /// The IDs with the outcome `conflict`.
     pub first_conflicts: Vec<String>,
     /// Whether the store was behind, and has started a new history from the restored reports.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -323,9 +322,7 @@ impl RestoreAttempt<'_> {
                 summary.retractions += retraction_count;
                 for (report_id, outcome) in outcomes {
                     summary.reports.add_outcome(outcome);
-                    if outcome == ReportOutcome::Conflict
-                        && summary.first_conflicts.len() < SUMMARY_CONFLICT_COUNT
-                    {
+                    if outcome == ReportOutcome::Conflict {
                         summary.first_conflicts.push(report_id);
                     }
                 }

@@ -85,9 +85,12 @@ impl Store {
     /// [`Self::finish_restore`] or [`Self::accept_loss`], so that no verdict counts a part of a backup as the whole.
     pub async fn restore_part(
         &self,
-        reports: Vec<RestoredReport>,
+        mut reports: Vec<RestoredReport>,
         backup: &BackupVersion,
     ) -> Result<Vec<SaveOutcome>, StoreError> {
+        if self.check_history().is_ok() {
+            (reports.iter_mut()).for_each(RestoredReport::mark_for_current_store);
+        }
         let id = RestoreId::from(backup);
         self.write_restored_reports(reports, |restored| Operation::RestorePart(restored, id))
             .await
@@ -153,8 +156,12 @@ impl Store {
     /// Repeats the `purges` of a backup. Repeating the call is safe.
     pub async fn restore_purges(
         &self,
-        purges: Vec<PurgedRevision>,
+        mut purges: Vec<PurgedRevision>,
     ) -> Result<RetractionRestoreReceipt, StoreError> {
+        // The state does not count a loss until it is accepted.
+        for purge in purges.iter_mut().filter(|purge| purge.is_unmarked()) {
+            purge.history = u32::from(self.check_history().is_err());
+        }
         (purges.iter().enumerate())
             .try_for_each(|(position, purge)| validate_report_id(&purge.report_id, position))?;
         let operations = (purges.iter().cloned().map(Operation::RestorePurge)).collect();

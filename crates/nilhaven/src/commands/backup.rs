@@ -20,6 +20,7 @@ use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
 use crate::standard_streams::{InputFile, is_standard_output};
 
+const PRINTED_CONFLICT_COUNT: usize = 10;
 const INTERRUPTED_RESTORE_MESSAGE: &str = "the restore was interrupted; if it has changed a report, verdicts omit this member until you repeat it, or run `nilhaven accept-loss` to continue with the present reports";
 
 #[derive(clap::Args)]
@@ -185,9 +186,9 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
     print_result(args.upload.json, &summary, &text)?;
     ensure!(
         summary.reports.conflicts == 0,
-        "the member has other content under {} report IDs, and keeps it; they include {:?}",
+        "the member has other content under {} report IDs, and keeps it; they include {:?}, and --json lists all",
         summary.reports.conflicts,
-        summary.first_conflicts
+        Vec::from_iter(summary.first_conflicts.iter().take(PRINTED_CONFLICT_COUNT))
     );
     ensure!(
         summary.outcome_conflicts == 0,

@@ -102,7 +102,7 @@ impl Transaction<'_> {
     /// Applies [`crate::raft_types::Operation::RestorePurge`], with the outcomes of [`Self::purge_report`] or a conflict.
     pub(super) fn restore_purge(&mut self, purge: &PurgedRevision) -> io::Result<Outcome> {
         if purge.is_unmarked() {
-            return self.restore_unmarked_retraction(&purge.report_id);
+            return self.restore_unmarked_retraction(&purge.report_id, purge.history > 0);
         }
         let Some(record) = self.read_record(&purge.report_id)? else {
             return self.erase_purged_report(purge);
@@ -132,14 +132,20 @@ impl Transaction<'_> {
         }
     }
 
-    /// Repeats a retraction of release 0.6.0. It may have been a purge, so a report that may have been renewed since is a conflict.
-    fn restore_unmarked_retraction(&mut self, report_id: &str) -> io::Result<Outcome> {
+    /// Repeats a retraction of release 0.6.0. It may have been a purge, so a report that may have been renewed since is a conflict:
+    /// one that was written after a later loss, or an amended one if no later loss explains the missing retraction.
+    fn restore_unmarked_retraction(
+        &mut self,
+        report_id: &str,
+        is_behind: bool,
+    ) -> io::Result<Outcome> {
         if let Some(record) = self.read_record(report_id)?
             && let Some(report) = &record.report
             && record.state != ReportState::Expired
         {
             let write = self.read_writes(report, record.history)?.content;
-            if write.revision > FIRST_REVISION || write.history > 0 {
+            let has_later_loss = is_behind || self.progress.write_history > 0;
+            if write.history > 0 || (write.revision > FIRST_REVISION && !has_later_loss) {
                 return Ok(Outcome::Save(SaveOutcome::Conflict));
             }
         }

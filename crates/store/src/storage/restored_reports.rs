@@ -26,6 +26,26 @@ pub struct RestoredReport {
     pub provenance: Provenance,
 }
 
+/// Replaces the default provenance in the log entry of a current store. It is never stored.
+pub(super) const UNORDERED_PROVENANCE: Provenance = Provenance {
+    original_checksum: None,
+    history: 0,
+    content_write: Some(ReportWrite {
+        history: 0,
+        revision: 0,
+    }),
+};
+
+impl RestoredReport {
+    /// Marks an amendment of release 0.6.0 that a current store restores. On old disks, a higher revision is expected.
+    pub(crate) fn mark_for_current_store(&mut self) {
+        if self.provenance == Provenance::default() && self.report.content.revision > FIRST_REVISION
+        {
+            self.provenance = UNORDERED_PROVENANCE;
+        }
+    }
+}
+
 impl From<StoredReport> for RestoredReport {
     fn from(report: StoredReport) -> Self {
         Self {
@@ -166,10 +186,12 @@ impl Transaction<'_> {
     }
 
     /// Returns whether `restored` may amend another report than `saved`, which was written in `saved_history`.
+    /// `is_unordered` is whether `restored` has [`UNORDERED_PROVENANCE`].
     pub(super) fn is_other_report(
         &self,
         (saved, saved_history): (&StoredReport, u32),
         (restored, provenance): (&StoredReport, Provenance),
+        is_unordered: bool,
     ) -> io::Result<bool> {
         let (saved_revision, revision) = (saved.content.revision, restored.content.revision);
         if revision == FIRST_REVISION {
@@ -190,14 +212,16 @@ impl Transaction<'_> {
         {
             // That includes a row that a rebuild took from a source file, which may be newer than the backup.
             Some(is_same_report) => !is_same_report,
-            // Release 0.6.0 has written `restored`. It recorded no loss and marked no change of the
-            // level, so a higher revision may be of another report, or have the earlier content.
-            None if provenance == Provenance::default() => match revision.cmp(&saved_revision) {
-                Ordering::Greater => !saved.has_same_content(restored),
-                Ordering::Less => saved_provenance == Provenance::default(),
-                Ordering::Equal => false,
-            },
-            // `restored` continues such a revision, and a client has saved the ID after a loss.
+            // Without a loss this store would have the higher revision, so release 0.6.0 has had one. It marked
+            // no change of the level either, so that revision may be of another report, or have the earlier content.
+            None if is_unordered && self.progress.write_history == 0 => {
+                match revision.cmp(&saved_revision) {
+                    Ordering::Greater => !saved.has_same_content(restored),
+                    Ordering::Less => saved_provenance == Provenance::default(),
+                    Ordering::Equal => false,
+                }
+            }
+            // Release 0.6.0 has amended the report, and a client has saved the ID after a loss.
             None => is_first && saved_history > provenance.history && !is_extension(),
         };
         Ok(is_other_report)

@@ -21,6 +21,7 @@ use super::erasure::Erasure;
 use super::look_ahead::PendingSchedules;
 use super::pending_rows::PendingRows;
 use super::read_ahead::{ReadAhead, start_read_ahead};
+use super::restored_reports::UNORDERED_PROVENANCE;
 use super::schema::{
     API_TOKENS_KEY, NORMALIZATION_KEY, Progress, Record, create_leader_key, create_report_key,
     create_tally_key,
@@ -392,6 +393,11 @@ impl<'a> Transaction<'a> {
             ),
         };
         let content = &report.content;
+        let is_unordered = provenance == Some(UNORDERED_PROVENANCE);
+        let provenance = provenance.map(|known| match is_unordered {
+            true => Provenance::default(),
+            false => known,
+        });
         let history = provenance.map_or(self.progress.write_history, |known| known.history);
         let content_write = (provenance.and_then(|known| known.content_write))
             .filter(|_| content.revision > FIRST_REVISION);
@@ -400,7 +406,8 @@ impl<'a> Transaction<'a> {
             if let Some(saved) = &existing.report {
                 self.reveal_report(saved)?;
                 if let Some(provenance) = provenance {
-                    if self.is_other_report((saved, existing.history), (report, provenance))? {
+                    let restored = (report, provenance);
+                    if self.is_other_report((saved, existing.history), restored, is_unordered)? {
                         return Ok(SaveOutcome::Conflict);
                     }
                     if let Some(outcome) =

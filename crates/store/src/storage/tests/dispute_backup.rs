@@ -232,3 +232,23 @@ async fn only_an_unflagged_notice_from_before_a_loss_is_evaluated_again() {
     assert!((machine.read_row::<MatchedDispute>(Table::Matched, &id.0)).is_pending());
     assert!(machine.freeze_ballot(id, 1).is_flagged);
 }
+
+/// See journal/bugs/backup-splits-large-decision.md.
+#[tokio::test]
+#[should_panic(expected = "the restored decision lacks its remaining steps")]
+async fn known_issue_backup_between_the_steps_of_a_decision_restores_a_part_of_it() {
+    let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
+    source.save_numbered_reports(nilhaven_api::limits::MAX_DISPUTED_REPORTS, "");
+    let id = source.receive_dispute(0);
+    source.apply_change(source.read_first_step(id, Suspend, NOW_MS));
+    restored.restore_backup(&[source.back_up_disputes(), source.back_up_reports()].concat());
+    for machine in [&mut source, &mut restored] {
+        machine.decide_dispute(id, Suspend, NOW_MS);
+    }
+    assert_eq!(source.count_flags(), [0, 1]);
+    assert_eq!(
+        restored.count_flags(),
+        [0, 1],
+        "the restored decision lacks its remaining steps"
+    );
+}

@@ -218,26 +218,10 @@ fn create_flagging_revision(revision: u64, identifiers: &[u8]) -> StoredReport {
 
 #[tokio::test]
 async fn amendment_without_provenance_does_not_replace_a_report_that_reused_its_id() {
-    let mut source = create_member(0, &[]).await;
-    source.apply_operation(create_legacy_restore(2, &[1]));
-    source.apply_operation(Operation::Amend(create_flagging_revision(3, &[1, 2])));
-    for (restore, identifiers, expected) in [
-        (
-            create_legacy_restore(2, &[1, 2]),
-            &[3],
-            SaveOutcome::Conflict,
-        ),
-        (
-            create_legacy_restore(2, &[1, 2]),
-            &[1],
-            SaveOutcome::Conflict,
-        ),
-        // This release has written the amendment, and does not know the first revision.
-        (back_up(&source), &[3], SaveOutcome::Conflict),
-        (back_up(&source), &[1], SaveOutcome::Amended),
-    ] {
+    for (identifiers, expected) in [(&[3], SaveOutcome::Conflict), (&[1], SaveOutcome::Amended)] {
         let mut member = create_member(1, &[]).await;
         member.apply_operation(Operation::Save(create_flagging_revision(1, identifiers)));
+        let restore = Operation::Restore(create_flagging_revision(2, &[1, 2]).into());
         assert_eq!(member.apply_operation(restore), Outcome::Save(expected));
     }
 }
@@ -364,13 +348,42 @@ async fn known_issue_save_confirms_a_guess_of_an_identifier_that_an_amendment_er
     );
 }
 
-/// Returns the operation that restores a line of a backup of release 0.6.0.
+/// Returns the operation that restores a line of a backup of release 0.6.0 at a current store.
 fn create_legacy_restore(revision: u64, identifiers: &[u8]) -> Operation {
-    Operation::Restore(create_flagging_revision(revision, identifiers).into())
+    let mut restored = RestoredReport::from(create_flagging_revision(revision, identifiers));
+    restored.mark_for_current_store();
+    Operation::Restore(restored)
 }
 
 #[tokio::test]
-async fn amendment_of_release_0_6_0_replaces_no_other_content() {
+async fn backup_of_release_0_6_0_supersedes_old_disks_and_an_earlier_backup() {
+    for is_behind in [true, false] {
+        let mut member = create_member(0, &[]).await;
+        member.apply_operation(create_legacy_restore(2, &[1, 2]));
+        let amendment = match is_behind {
+            true => Operation::Restore(create_flagging_revision(3, &[3]).into()),
+            false => {
+                start_history(&mut member, 1);
+                create_legacy_restore(3, &[3])
+            }
+        };
+        let retraction = Operation::RestorePurge(PurgedRevision {
+            history: is_behind.into(),
+            ..PurgedRevision::create_unmarked("a".to_owned())
+        });
+        let expected = [
+            Outcome::Save(SaveOutcome::Amended),
+            Outcome::Retract(RetractOutcome::Retracted),
+        ];
+        assert_eq!(
+            member.apply_operations(vec![amendment, retraction]),
+            expected
+        );
+    }
+}
+
+#[tokio::test]
+async fn amendment_of_release_0_6_0_replaces_no_other_content_without_a_later_loss() {
     use SaveOutcome::{Amended, Conflict, Duplicate};
     for (saved_revision, saved_identifiers, expected) in [
         (1, &[1, 2][..], Amended),
@@ -386,7 +399,7 @@ async fn amendment_of_release_0_6_0_replaces_no_other_content() {
         // The saved revision may be one, after the loss of the restored amendment.
         (4, &[1], Conflict),
     ] {
-        let mut member = create_member(1, &[]).await;
+        let mut member = create_member(0, &[]).await;
         member.apply_operation(create_legacy_restore(saved_revision, saved_identifiers));
         let before = member.list_records();
         let outcome = member.apply_operation(create_legacy_restore(3, &[1, 2]));
@@ -460,7 +473,7 @@ async fn known_issue_restore_conflicts_with_an_older_row_from_a_source_file() {
 #[tokio::test]
 #[should_panic(expected = "the restore keeps the older revision")]
 async fn known_issue_amendment_of_release_0_6_0_conflicts_with_an_older_one() {
-    let mut member = create_member(1, &[]).await;
+    let mut member = create_member(0, &[]).await;
     member.apply_operation(create_legacy_restore(2, &[1, 2]));
     let outcome = member.apply_operation(create_legacy_restore(3, &[1]));
     let expected = Outcome::Save(SaveOutcome::Amended);
@@ -476,9 +489,24 @@ async fn known_issue_level_change_of_release_0_6_0_hides_a_lost_second_amendment
     let mut level_change = create_revision(4, 11);
     level_change.content.level = Some(4);
     member.apply_operation(Operation::Amend(level_change));
+    let mut lost = RestoredReport::from(create_revision(3, 12));
+    lost.mark_for_current_store();
     assert_ne!(
-        member.apply_operation(Operation::Restore(create_revision(3, 12).into())),
+        member.apply_operation(Operation::Restore(lost)),
         Outcome::Save(SaveOutcome::Duplicate),
         "the restore omits the lost amendment without a conflict"
+    );
+}
+
+/// See journal/bugs/restore-guesses-order-of-old-backups.md. The first line has reused the ID after a loss under release 0.6.0.
+#[tokio::test]
+#[should_panic(expected = "the restore has overwritten the later report")]
+async fn known_issue_backups_of_release_0_6_0_from_around_a_loss_overwrite_after_another() {
+    let mut member = create_member(1, &[]).await;
+    member.apply_operation(create_legacy_restore(1, &[3]));
+    assert_eq!(
+        member.apply_operation(create_legacy_restore(2, &[1, 2])),
+        Outcome::Save(SaveOutcome::Conflict),
+        "the restore has overwritten the later report"
     );
 }
