@@ -8,6 +8,8 @@
 | `token_that_the_store_may_have_lost_gets_503_until_the_loss_is_accepted` found no `api-tokens.json` to delete. | A node writes that copy of its table in the background. Two more helpers deleted it likewise, and two tests relied on its content. | `erase_token_file` accepts a missing file, and `wait_for_token_file` waits for the content. |
 | `polling_isolates_an_uncovered_member_with_cohort_size_one` panicked when its nodes were paused. | Its poller took status 200 for a verdict, but a refusal has that status too. Any lost query failed it, and the test that shares the poller. | It reads the body's `status`. |
 | `test_consoles_show_what_a_second_absence_does` saw `degraded` for 30 s, at a load average of 500. | Syncs had been slow during earlier tests, and that fault lasts for 60 s without queries. | The three tests that expect `ready` first wait until the node has no fault. |
+| Three tests of `nilhaven bench` had no checked answer, no recall or no CPU sample, at load averages of 250 to 500. | Their runs took 2 s, which one stall can fill. | They take 6 s. A machine that gives no verdict for so long still fails them. |
+| `leader_with_a_slow_disk_stays_while_most_disks_are_slow` failed in 9 of 12 runs with pauses of 1.3 s, which the independent tester of the store, a model, injected. | A late heartbeat started an election. | The election timers are off until the handover. With such pauses, 1 of 12 runs still failed. |
 | Tests that pause a node and then expect no answer, or copy its disk; also the old disks of `nilhaven bench` | `kill` returns before SIGSTOP has stopped every thread. | `pause_node`, `Node.pause` and the Python client's `pause_nodes` wait for the stop. |
 | Two reproductions with expiring reports | Their set-up had to take under 20 s, and their bugs end at midnight UTC. | The set-up has 60 s, and starts after a midnight that is near. |
 
@@ -15,3 +17,5 @@
 
 A wrapper paused all, half or a fifth of a suite's nodes for 150 to 300 ms, about once a second, at a load average of 200 to 350.
 The reproductions passed three such runs, and 241 of the 242 end-to-end tests one. Every property test passed 9 to 200 runs with new seeds.
+
+**Open.** At a load average of 500, `key_holder_that_alters_or_withholds_words_isolates_nobody_in_its_own_queries` once got no complete verdict in 60 s. The cause was not examined.

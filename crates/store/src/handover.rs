@@ -283,6 +283,13 @@ mod tests {
     #[tokio::test]
     async fn leader_with_a_slow_disk_stays_while_most_disks_are_slow() {
         let group = Group::start(3).await;
+        let enable_election_timers = |is_enabled| {
+            for node in 0..3 {
+                (get_replica(&group, node).raft.runtime_config()).elect(is_enabled);
+            }
+        };
+        // A late heartbeat on a busy machine would start an election. A handover needs no timer.
+        enable_election_timers(false);
         let leader = group.find_leader().await;
         let monitors = [leader, (leader + 1) % 3]
             .map(|node| get_replica(&group, node).storage.disk.writes.clone());
@@ -294,6 +301,7 @@ mod tests {
         assert_eq!(find_successor(&group, leader).await, None);
         assert!(get_replica(&group, leader).raft.is_leader());
 
+        enable_election_timers(true);
         wait_until("a write that never ends causes a handover", || {
             get_replica(&group, (leader + 2) % 3).raft.is_leader()
         })

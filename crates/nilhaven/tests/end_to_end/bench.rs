@@ -14,7 +14,8 @@ use serde_json::Value;
 use crate::harness::{BackgroundProcess, ClusterSlot, TestDirectory, build_command, run_failing};
 
 const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
-const SHORT_RUN: &str = "--set duration_s=2 --set events=[]";
+/// The checks need a verdict and a status sample, which a busy machine can delay by seconds.
+const SHORT_RUN: &str = "--set duration_s=6 --set events=[]";
 
 /// Returns `nilhaven` with the words of `arguments`, to be run in `directory`. `WORKLOAD` stands for the file.
 fn build_in(directory: &Path, arguments: &str) -> Command {
