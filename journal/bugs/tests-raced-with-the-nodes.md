@@ -19,4 +19,4 @@
 A wrapper paused all, half or a fifth of a suite's nodes for 150 to 300 ms, about once a second, at a load average of 200 to 350.
 The reproductions passed three such runs, and 241 of the 242 end-to-end tests one. Every property test passed 9 to 200 runs with new seeds.
 
-**Open.** At a load average of 500, `key_holder_that_alters_or_withholds_words_isolates_nobody_in_its_own_queries` once got no complete verdict in 60 s. The cause was not examined.
+**Open.** At a load average of about 300, `key_holder_that_alters_or_withholds_words_isolates_nobody_in_its_own_queries` once got no complete verdict in 60 s. Its last step needs two unconfirmed answers in time from a holder in the test process, which starvation may have prevented. The logs were lost, and 20 runs with pauses of up to 4 s passed.
