@@ -3,13 +3,11 @@
 An older member knows the right time. In the control, the clocks jump after both first starts.
 """
 
-import importlib
-import sys
 import time
 
+from support.clocks import install_wall_clocks
 from support.consortium import (
     IS_CONTROL,
-    REPOSITORY_DIRECTORY,
     VISIBILITY_DELAY_S,
     create_query,
     run_scenario,
@@ -24,10 +22,7 @@ QUERY_COUNT = 20
 
 
 def find_violation(consortium):
-    sys.path.append(str(REPOSITORY_DIRECTORY / "tools"))
-    wall_clocks = importlib.import_module("promise_check.wall_clocks")
-    clocks = wall_clocks.WallClocks(consortium.directory / "clocks")
-    consortium.node_environment = clocks.create_environment("all")
+    clocks = install_wall_clocks(consortium)
     consortium.generate_cluster(member_count=2, min_responders=2)
     querier, owner = consortium.members
     start_nodes([node for node in consortium.list_nodes() if node not in owner.nodes])

@@ -3,11 +3,10 @@
 In the control, the clocks are right throughout.
 """
 
-import importlib
-import sys
 import time
 
-from support.consortium import IS_CONTROL, REPOSITORY_DIRECTORY, VISIBILITY_DELAY_S, run_scenario
+from support.clocks import install_wall_clocks
+from support.consortium import IS_CONTROL, VISIBILITY_DELAY_S, run_scenario
 from support.expiry import format_time
 from support.levels import get_sums, save_levels, wait_for_verdict
 
@@ -16,10 +15,7 @@ LIFETIME_S = 5
 
 
 def find_violation(consortium):
-    sys.path.append(str(REPOSITORY_DIRECTORY / "tools"))
-    wall_clocks = importlib.import_module("promise_check.wall_clocks")
-    clocks = wall_clocks.WallClocks(consortium.directory / "clocks")
-    consortium.node_environment = clocks.create_environment("all")
+    clocks = install_wall_clocks(consortium)
     clocks.set_offset("all", 0 if IS_CONTROL else CLOCK_ERROR_S)
     consortium.start_cluster(member_count=2, min_responders=2)
     querier, owner = consortium.members

@@ -3,14 +3,12 @@
 The holders confirm the time one by one, and the cover must return.
 """
 
-import importlib
-import sys
 import time
 import uuid
 from pathlib import Path
 
+from support.clocks import install_wall_clocks
 from support.consortium import (
-    REPOSITORY_DIRECTORY,
     VISIBILITY_DELAY_S,
     create_query,
     run_scenario,
@@ -36,10 +34,7 @@ def query_covered_sums(querier, clock_offset_s):
 
 
 def find_violation(consortium):
-    sys.path.append(str(REPOSITORY_DIRECTORY / "tools"))
-    wall_clocks = importlib.import_module("promise_check.wall_clocks")
-    clocks = wall_clocks.WallClocks(consortium.directory / "clocks")
-    consortium.node_environment = clocks.create_environment("all")
+    clocks = install_wall_clocks(consortium)
     consortium.start_cluster()
     *holders, owner = consortium.members
     midnight_s = (int(time.time() + MAX_SETUP_S) // DAY_S + 1) * DAY_S

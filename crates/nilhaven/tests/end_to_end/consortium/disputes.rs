@@ -52,14 +52,7 @@ fn removal_cancels_the_count_but_not_the_delivery() {
 fn member_does_not_vote_on_a_dispute_that_arrives_after_a_join_and_omits_the_newcomer() {
     let cluster = start_with_absent_flagger();
     let operators = Operators::for_cluster(&cluster);
-    let consortium = &cluster
-        .processes
-        .get_prepared()
-        .manifest
-        .manifest()
-        .consortium;
-    let enrolment = format!("org init --consortium {consortium} --name new-bank --role member");
-    operators.run_command("new-bank", &enrolment);
+    operators.enrol_member(&cluster, "new-bank");
     let hash = operators.sign_version("--add new-bank", &["new-bank"]);
     operators.run_command("new-bank", &format!("manifest accept --hash {hash}"));
     let ports = PortReservation::choose_range(6).unwrap();

@@ -34,9 +34,7 @@ fn member_in_maintenance_stays_covered_when_a_newcomer_changes_its_holders_kinds
     let mut running_nodes = list_nodes(&cluster);
     running_nodes.retain(|name| name != owner);
 
-    let consortium = &manifest.consortium;
-    let enrolment = format!("org init --consortium {consortium} --name new-bank --role member");
-    operators.run_command("new-bank", &enrolment);
+    operators.enrol_member(&cluster, "new-bank");
     let hash = operators.sign_version("--add new-bank", &["new-bank"]);
     operators.run_command("new-bank", &format!("manifest accept --hash {hash}"));
     let ports = PortReservation::choose_range(6).unwrap();
@@ -60,14 +58,7 @@ fn newcomer_is_absent_only_since_its_admission() {
         (spec.members, spec.nodes_per_member, spec.min_responders) = (5, 1, 2)
     });
     let operators = Operators::for_cluster(&cluster);
-    let consortium = &cluster
-        .processes
-        .get_prepared()
-        .manifest
-        .manifest()
-        .consortium;
-    let enrolment = format!("org init --consortium {consortium} --name new-bank --role member");
-    operators.run_command("new-bank", &enrolment);
+    operators.enrol_member(&cluster, "new-bank");
     let hash = operators.sign_version("--add new-bank", &["new-bank"]);
     let started_at = Instant::now();
     operators.publish_manifests(&cluster, &hash, &list_nodes(&cluster));

@@ -73,6 +73,15 @@ impl Operators {
         String::from_utf8(output.stdout).unwrap()
     }
 
+    /// Creates the organization `name`, and enrols it as a member of the consortium of `cluster`.
+    #[track_caller]
+    pub fn enrol_member(&self, cluster: &TestCluster, name: &str) {
+        let manifest = cluster.processes.get_prepared().manifest.manifest();
+        let consortium = &manifest.consortium;
+        let arguments = format!("org init --consortium {consortium} --name {name} --role member");
+        self.run_command(name, &arguments);
+    }
+
     #[track_caller]
     fn run_at_each(&self, organizations: &[&str], arguments: &str) -> Vec<String> {
         organizations

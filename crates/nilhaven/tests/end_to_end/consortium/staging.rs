@@ -32,15 +32,8 @@ fn get_status(api: &Api, node: &str) -> Value {
 fn staged_members_query_without_counting_and_are_activated_together() {
     let cluster = TestCluster::start_with(|spec| spec.min_responders = 2);
     let (operators, founders) = (Operators::for_cluster(&cluster), list_nodes(&cluster));
-    let consortium = &cluster
-        .processes
-        .get_prepared()
-        .manifest
-        .manifest()
-        .consortium;
     for name in NEWCOMERS {
-        let enrolment = format!("org init --consortium {consortium} --name {name} --role member");
-        operators.run_command(name, &enrolment);
+        operators.enrol_member(&cluster, name);
     }
     cluster.save_report("m01-0", "case-1", &["mule"]);
     let hash = operators.sign_version("--stage new-a,new-b,new-c", &NEWCOMERS);
