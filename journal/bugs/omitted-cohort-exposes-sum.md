@@ -15,7 +15,7 @@
 get refusals where they now get verdicts, and a real absence would still expose the sum.
 
 A second reading, with the developer of the query schedule, a model, found no cheaper form. A coordinator cannot tell a modified gateway from a distant one, since the gateway can delay its own link.
-A floor on the cut-off makes an honest late query miss its deadline. Proposing only complete sums before the floor turns its incomplete verdict into a refusal. Both give up the brief's answer with k members,
+A floor on the cut-off makes an honest late query miss its deadline. Proposing only complete sums before the floor turns its incomplete verdict into a refusal. Both give up the promised answer with k members,
 and leave the sum exposed at each uncovered absence. Neither was run, because the schedule's timing tests could not be repeated in time.
 
 **Fixed** are the omissions that need no fault: those [around a change of members](member-change-isolates-mate.md).

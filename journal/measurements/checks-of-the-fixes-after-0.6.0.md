@@ -93,14 +93,14 @@ Three testers began on d14015a4, and one more tried each group of fixes. The mac
 **What it showed.** Random histories again found nothing, and reading the code did. Earlier upgrade tests had not compared replicas, so they missed that an old log entry had a new effect.
 The merge of restores and the reload of revocation lists each needed a second attempt, and both then became one rule.
 
-Leads that nobody has run:
+Leads that these checks did not run, with a link where one was followed up:
 
-- `try_inherit_suspects` runs once, so it may miss a loss between the handovers of an added committee's acceptors.
-- A run of power cuts gave five second answers. The three that it printed are the known case of a member's only node that is restored with the aggregators; the other two were not examined.
-- A member whose three nodes returned on different old copies stayed behind, and `restore` failed. Its status says to empty the older directories, which the manual does not cover.
-- With `http.require_approval`, `backup --follow` exits with 403 if the store returns empty, since its approval is lost.
-- A power cut while the holders' syncs are stalled: the advice stays `safe` during such a stall.
+- `try_inherit_suspects` runs once, so it may miss a [loss between the handovers](../bugs/loss-between-handovers-answers-again.md) of an added committee's acceptors.
+- A run of power cuts gave five second answers. The three that it printed are the known case of a member's only node that is [restored with the aggregators](../bugs/cold-restore-answers-again.md); the other two were not examined.
+- A member whose three nodes returned on [different old copies](../bugs/remedy-for-differing-copies-loses-reports.md) stayed behind, and `restore` failed. Its status says to empty the older directories, which the manual does not cover.
+- With `http.require_approval`, `backup --follow` [exits with 403](../bugs/empty-store-ends-approved-follower.md) if the store returns empty, since its approval is lost.
+- A [power cut](../bugs/holder-power-cut-loses-cover.md#what-remains) while the holders' syncs are stalled: the advice stays `safe` during such a stall.
 - Siblings of a flooded uplink node lost 30% of their queries for 2 s. A frozen window with retries once kept a collapse going for 3.6 s below the capacity.
-- An automatic reload keeps a cross-signed certificate that was removed on purpose, until SIGHUP.
+- An automatic reload [keeps](../bugs/reload-keeps-removed-certificates.md) a cross-signed certificate that was removed on purpose, until SIGHUP.
 
 Reproductions that these fixes have outdated: `unapproved_restore_is_written` needs an `export` approval for its list of recent reports, six scripts that use `--add` need `--accept-exposure`, and `concurrent_imports_share_files` expects a former file name.
