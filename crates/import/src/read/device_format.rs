@@ -15,6 +15,8 @@ const MIN_RANDOM_ID_BYTES: usize = 6;
 const MIN_NUMBER_DIGITS: usize = 4;
 /// The number of IDs of one length that shows their alphabet.
 const MIN_ALPHABET_IDS: usize = 16;
+/// The name of a column, such as `analyst2`, rarely has this many digits.
+const MIN_SERIAL_DIGITS: usize = 3;
 /// The length of an IMEI.
 const MIN_GENERATED_ID_BYTES: usize = 15;
 
@@ -67,6 +69,8 @@ pub(super) struct DeviceFormat {
     series: HashSet<String>,
     /// The results of [`get_layout`] for the IDs. A random ID can lack digits.
     id_layouts: HashSet<String>,
+    /// The results of [`find_serial_format`] that two different devices share.
+    serial_formats: HashSet<String>,
     /// For each length, the number of IDs that have it, and their characters.
     id_alphabets: HashMap<usize, (usize, HashSet<char>)>,
     /// The number of digits of the first device, if it is a number.
@@ -90,6 +94,12 @@ impl DeviceFormat {
             *counts.entry(series).or_default() += 1;
         }
         counts.retain(|_, count| *count >= devices.len().min(2));
+        let mut seen_formats = HashSet::new();
+        let serial_formats = (devices
+            .iter()
+            .filter_map(|device| find_serial_format(device)))
+        .filter(|format| !seen_formats.insert(format.clone()))
+        .collect();
         // Different words rarely have one length, unless they are short or few.
         let length = devices.iter().next().map_or(0, |device| device.len());
         let has_fixed_length = (devices.len() >= 3 && length >= 8
@@ -111,6 +121,7 @@ impl DeviceFormat {
             alphabet.extend(id.chars());
         }
         Self {
+            serial_formats,
             id_alphabets,
             first_digit_count,
             has_generated_ids: 2 * generated_ids.count() > devices.len(),
@@ -129,6 +140,11 @@ impl DeviceFormat {
     /// Returns whether `device` is numbered like other devices of the file.
     pub fn is_in_series(&self, device: &str) -> bool {
         find_series(device).is_some_and(|series| self.series.contains(&series))
+    }
+
+    /// Returns whether `device` has its letters and digits at the same indexes as other serial numbers of the file.
+    pub fn has_serial_format(&self, device: &str) -> bool {
+        find_serial_format(device).is_some_and(|format| self.serial_formats.contains(&format))
     }
 
     pub fn is_id(&self, device: &str) -> bool {
@@ -150,6 +166,18 @@ impl DeviceFormat {
 /// Keeps only the length and the punctuation of `device`.
 fn get_layout(device: &str) -> String {
     device.replace(|c: char| c.is_ascii_alphanumeric(), "0")
+}
+
+/// Returns the class of each character, as `AAA0000AA` for `XYZ1234DE`, unless `device` has too few digits.
+fn find_serial_format(device: &str) -> Option<String> {
+    let get_class = |character| match character {
+        'A'..='Z' => 'A',
+        'a'..='z' => 'a',
+        '0'..='9' => '0',
+        other => other,
+    };
+    (device.bytes().filter(u8::is_ascii_digit).count() >= MIN_SERIAL_DIGITS)
+        .then(|| device.chars().map(get_class).collect())
 }
 
 /// Returns what the IDs of one series share: the `dev` of `dev1`, the `fp_` of `fp_qa`, or a number's length.

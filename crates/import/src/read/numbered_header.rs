@@ -69,7 +69,11 @@ impl CsvLayout {
             .peekable();
         let is_known_device = |(_, device): (usize, &str)| match &self.options.device_pattern {
             Some(pattern) => pattern.0.is_match(device),
-            None => self.device_format.is_in_series(device) || has_random_letters(device),
+            None => {
+                self.device_format.is_in_series(device)
+                    || self.device_format.has_serial_format(device)
+                    || has_random_letters(device)
+            }
         };
         identifier_cells.peek().is_some()
             && (identifier_cells.flat_map(split_names)).all(|name| NUMBERED_NAME.is_match(name))

@@ -129,6 +129,20 @@ fn a_row_with_a_digit_and_the_name_of_a_field_is_no_header() {
 }
 
 #[test]
+fn a_serial_number_beside_the_name_of_a_field_is_no_header() {
+    let rows = "device,found_by\nKLM0412AB,Analyst\nRUT9921FC,Analyst\n";
+    for label in ["Device", "ato;device;vpn"] {
+        let content = format!("{rows}ABC1234DE,{label}\n");
+        let reader = open_reader(&content, create_options(&[])).expect(label);
+        assert_eq!(reader.filter(|row| matches!(row, Ok(Ok(_)))).count(), 3);
+    }
+    let cause = "line 4 is a header with other columns";
+    assert_refusal(&format!("{rows}owner2024,device\n"), &[], cause);
+    let content = "device,analyst\ndesktop1,ann\nprinter2,ann\nanalyst2,device\n";
+    assert_refusal(content, &[], cause);
+}
+
+#[test]
 fn a_quoted_header_with_other_columns_after_an_export_stops_the_import() {
     let export_header =
         "report_id,type,value,category,confirmed_at,amount_minor,currency,expires_at";
