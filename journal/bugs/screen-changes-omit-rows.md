@@ -6,7 +6,7 @@
 
 **Cause.** The earlier result was a map from a key to one state.
 
-**Fix.** Rows of one key are counted, and told apart by the other columns that rarely change, which 1,000 keys of both results show. The key is unchanged, so results of 0.6.0 still compare.
+**Fix.** Rows of one key are counted, and told apart by the other columns that are not volatile, which 1,000 keys of both results show. The key is unchanged, so results of 0.6.0 still compare.
 
 **Rejected.** Counts alone miss a customer who replaces another. All columns would list every flagged row whose balance has changed.
 

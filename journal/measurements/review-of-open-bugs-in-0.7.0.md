@@ -1,7 +1,7 @@
 # Review of the open bugs of release 0.7.0
 
 An independent reviewer, a model, read the journal entry of each [known issue](../../docs/known-issues.md) that loses data, answers wrongly or leaks, and of four outages.
-The question was whether it has a real attempt that failed, or a sound argument that no fix exists. This is a reading: no attempt was repeated, and none of the fixes in the last column was built.
+The question was whether it has a real attempt that failed, or a sound argument that no fix exists. This is a reading: no attempt was repeated, and the reviewer built none of the fixes in the last column.
 
 **Result.** Most entries argue that a fix costs too much, not that none exists. Wherever the last column is not "none", **a fix is left to try**.
 Among lost data and wrong answers, only wrong clocks at the founding, the polling scorer and values that are also valid identifiers have none at all. Three leaks have neither an attempt nor an argument.
@@ -28,7 +28,7 @@ Among lost data and wrong answers, only wrong clocks at the founding, the pollin
 | [Caixa and LEIs](../bugs/second-forms-of-identifiers.md) | rejection built and undone | Sound only for an account without its operation code. | Normalization version 4, which converts the other forms. |
 | [Ignored columns](../bugs/screen-misjudges-ignored-columns.md#what-stays-open) | measurement, argument | Sound that the values cannot decide. It does not consider asking. | Require every column to be mapped or ignored by name. That breaks documented commands. |
 | [An old alias counts twice](../design/import-content-ids.md) | partial fix, argument | Sound for a retracted report, of which only the ID is kept. | Search for a live one, with a second OPRF evaluation and the scope `read`. |
-| [`--changes-since` omits a row](../bugs/screen-changes-list-unchanged-row.md) | two partial fixes | It is listed among the outages, but is a wrong answer. The heuristic prefers an omission to a false alarm. | List the row when in doubt. |
+| [`--changes-since` omits a row](../bugs/screen-changes-list-unchanged-row.md) | two partial fixes | It is listed among the outages, but is a wrong answer. The heuristic prefers an omission to a false alarm. | **Built since:** a row is listed when in doubt. None for a replaced customer whom only a volatile column tells apart. |
 
 ## Privacy and security
 

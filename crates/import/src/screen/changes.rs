@@ -1,8 +1,8 @@
 //! Lists the rows of a result that differ from an earlier result.
 //!
 //! Rows of different customers can have the same identifiers, and so the same key. The other columns tell
-//! them apart, except those whose values change between screenings, such as a balance. If some of them can
-//! name a customer, only those count.
+//! them apart, except those whose values change between screenings, such as a balance. An omitted flag is
+//! worse than a false alarm, so a column counts unless both results show that it is volatile.
 
 use std::{
     collections::BTreeMap,
@@ -24,16 +24,12 @@ use crate::{AtomicFile, ImportError, read::RecordReader};
 const UNFLAGGED: [&str; 2] = ["clear", "0"];
 /// A spreadsheet saves a result with the delimiter of its locale.
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
-/// Bounds the memory for each flagged row.
-const MAX_COMPARED_COLUMNS: usize = 16;
 /// The number of keys whose rows show which columns change.
 const SAMPLE_KEYS: usize = 1_000;
-/// A column tells rows apart if at most one in this many rows has a new value, or only one row.
+/// A column of dates or amounts is volatile if more than one in this many rows has a new value.
 const ROWS_PER_CHANGE: usize = 50;
-/// A column can name customers if it has at least one distinct value for this many rows.
-const MAX_ROWS_PER_CUSTOMER: usize = 20;
-/// So can one with more distinct values than this, which a state or a tier does not have.
-const MAX_STATE_COUNT: usize = 5;
+/// Any column is volatile if most rows have a new value, unless fewer rows than this were compared.
+const MIN_ROWS_FOR_MAJORITY: usize = 20;
 
 /// Matches an empty cell, a date, a timestamp and a decimal amount.
 static DATE_OR_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
@@ -179,36 +175,31 @@ impl KeySample {
         }
     }
 
-    /// Returns the positions, among `column_count` compared columns, of those that rarely differ in `later`.
+    /// Returns the positions, among `column_count` compared columns, of those that are not volatile between `self` and `later`.
     fn find_stable_columns(&self, later: &Self, column_count: usize) -> Vec<usize> {
         let pairs = Vec::from_iter(
             (self.rows.iter())
                 .filter_map(|(key, hashes)| hashes.as_ref().zip(later.rows.get(key)?.as_ref())),
         );
-        let is_stable = |index: &usize| {
-            let changes = pairs
+        let is_volatile = |index: usize| {
+            let change_count = (pairs.iter())
+                .filter(|(earlier, later)| earlier[index] != later[index])
+                .count();
+            if change_count < 2 {
+                return false;
+            }
+            let has_text = [self, later]
                 .iter()
-                .filter(|(earlier, later)| earlier[*index] != later[*index]);
-            changes.count() <= (pairs.len() / ROWS_PER_CHANGE).max(1)
+                .any(|sample| sample.text_columns.contains(&index));
+            let cell_pairs = (pairs.iter()).map(|(earlier, later)| (earlier[index], later[index]));
+            let is_export_label = HashSet::from_iter(cell_pairs).len() == 1;
+            is_export_label
+                || (!has_text && change_count > pairs.len() / ROWS_PER_CHANGE)
+                || (pairs.len() >= MIN_ROWS_FOR_MAJORITY && change_count > pairs.len() / 2)
         };
-        (0..column_count).filter(is_stable).collect()
-    }
-
-    /// Returns those of the positions `columns` that can name a customer, or all if none can.
-    fn select_identifying_columns(&self, columns: Vec<usize>) -> Vec<usize> {
-        let rows = Vec::from_iter(self.rows.values().flatten());
-        let can_name_customer = |position: &usize| {
-            let values = HashSet::from_iter(rows.iter().map(|hashes| hashes[*position]));
-            self.text_columns.contains(position)
-                && (values.len() > MAX_STATE_COUNT
-                    || values.len() * MAX_ROWS_PER_CUSTOMER >= rows.len())
-        };
-        let identifying = Vec::from_iter(columns.iter().copied().filter(can_name_customer));
-        if identifying.is_empty() {
-            columns
-        } else {
-            identifying
-        }
+        (0..column_count)
+            .filter(|index| !is_volatile(*index))
+            .collect()
     }
 }
 
@@ -229,8 +220,7 @@ impl EarlierResult {
     /// `columns` are the names of the new result's input columns that spell no identifier.
     pub fn load(path: &Path, columns: impl Iterator<Item = String>) -> Result<Self, ImportError> {
         let file = ResultFile::open(path)?;
-        let columns = columns.filter(|name| file.find_column(name).is_some());
-        let columns = Vec::from_iter(columns.take(MAX_COMPARED_COLUMNS));
+        let columns = Vec::from_iter(columns.filter(|name| file.find_column(name).is_some()));
         let (mut rows, mut sample) = (HashMap::default(), KeySample::default());
         file.read_rows(&columns, |row| {
             sample.add_row(&row);
@@ -267,11 +257,10 @@ impl EarlierResult {
             Ok(())
         })?;
         let stable_columns = self.sample.find_stable_columns(&sample, self.columns.len());
-        let identifying_columns = sample.select_identifying_columns(stable_columns);
         let identify_row = |key: &str, hashes: &[u64]| {
             compute_hash((
                 key,
-                Vec::from_iter(identifying_columns.iter().map(|index| hashes[*index])),
+                Vec::from_iter(stable_columns.iter().map(|index| hashes[*index])),
             ))
         };
         // If rows that nothing tells apart have become more, any of them may be the new one.
