@@ -17,15 +17,8 @@ const READER: NodeId = NodeId::Member {
     node: 1,
 };
 
-/// Starts committee A with three nodes. Manifest version 2 adds committee B.
 fn start_system() -> Cluster {
-    let scenario = Scenario {
-        mode: Mode::System,
-        aggregator_count: 3,
-        committee_count: 2,
-        retention_s: 3600,
-    };
-    let mut cluster = Cluster::new(scenario, 1);
+    let mut cluster = create_two_committee_system();
     cluster.run_for(2 * SECOND);
     cluster
 }

@@ -282,13 +282,7 @@ fn a_request_that_only_looks_for_an_answer_does_not_disturb_a_new_query_of_its_i
 
 #[test]
 fn a_committee_without_a_majority_stops_only_its_own_queries() {
-    let scenario = Scenario {
-        mode: Mode::System,
-        aggregator_count: 3,
-        committee_count: 2,
-        retention_s: 3600,
-    };
-    let mut cluster = Cluster::new(scenario, 1);
+    let mut cluster = create_two_committee_system();
     (cluster.list_nodes().into_iter()).for_each(|node| cluster.install_manifest(node, 2));
     cluster.run_for(8 * SECOND);
     B[..2].iter().for_each(|&node| cluster.kill_node(node));
@@ -488,13 +482,7 @@ fn a_sibling_replaces_a_holder_node_whose_reply_is_late() {
 
 #[test]
 fn an_added_committee_gets_oprf_requests_only_once_it_has_its_routing_entry() {
-    let scenario = Scenario {
-        mode: Mode::System,
-        aggregator_count: 3,
-        committee_count: 2,
-        retention_s: 3600,
-    };
-    let mut cluster = Cluster::new(scenario, 1);
+    let mut cluster = create_two_committee_system();
     let is_asked = |cluster: &mut Cluster| {
         cluster.run_for(8 * SECOND);
         for serial in 0..16 {

@@ -484,13 +484,7 @@ fn known_issue_two_members_that_feign_a_loss_stop_the_queries_of_all() {
 #[test]
 fn added_committee_reopens_no_id_whose_loss_the_gateway_has_yet_to_date_or_to_see() {
     for has_rebooted in [true, false] {
-        let scenario = Scenario {
-            mode: Mode::System,
-            aggregator_count: 3,
-            committee_count: 2,
-            retention_s: 3600,
-        };
-        let mut cluster = Cluster::new(scenario, 1);
+        let mut cluster = create_two_committee_system();
         cluster.run_for(5 * SECOND);
         let request = (0..)
             .map(|serial| Request::new(QUERIER.0, cluster.get_unix_ms(), serial))

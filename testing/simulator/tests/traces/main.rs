@@ -50,6 +50,17 @@ const fn list_committee(committee: u8) -> [NodeId; 5] {
     ]
 }
 
+/// Creates whole nodes, with three in committee A. Manifest version 2 adds committee B.
+fn create_two_committee_system() -> Cluster {
+    let scenario = Scenario {
+        mode: Mode::System,
+        aggregator_count: 3,
+        committee_count: 2,
+        retention_s: 3600,
+    };
+    Cluster::new(scenario, 1)
+}
+
 /// Starts committees of five, and waits until the first one votes and has a watermark.
 fn start_cluster(committee_count: u8, retention_s: u32) -> Cluster {
     let scenario = Scenario {

@@ -11,13 +11,7 @@ use crate::*;
 /// Decides a moved ID in A, lets only b0 end its handover, and applies `inject_fault`.
 /// Returns the last outcome of a retry, and asserts that none has a second value.
 fn run_staggered_handovers(inject_fault: impl Fn(&mut Cluster)) -> Outcome {
-    let scenario = Scenario {
-        mode: Mode::System,
-        aggregator_count: 3,
-        committee_count: 2,
-        retention_s: 3600,
-    };
-    let mut cluster = Cluster::new(scenario, 1);
+    let mut cluster = create_two_committee_system();
     cluster.run_for(5 * SECOND);
     let request = (0..)
         .map(|serial| Request::new(QUERIER.0, cluster.get_unix_ms(), serial))
