@@ -144,7 +144,7 @@ The failure lost 458 queries in its second, and 30 to 52 in each of the next fou
 
 ## On one machine
 
-All runs alternated with 0.6.0 on 32 EPYC cores without IFMA, for 6 s and with three seeds. The [manual](../../docs/performance.md#one-machine) has the last series, of 47ce9564. A cell has the verdicts and the complete fraction.
+All runs alternated with 0.6.0 on 32 EPYC cores without IFMA, for 6 s and with three seeds. The last series, of 47ce9564, is with [those of release 0.7.0](release-0.7.0.md#before-those-rules). A cell has the verdicts and the complete fraction.
 
 | situation | before the changes (2176f3c9) | midway (72f27512) | 0.6.0, beside the latter |
 |---|---|---|---|
