@@ -11,7 +11,7 @@ A cell is no evidence if other rows have names of fields in its column, and a de
 
 A first version also skipped such a line if it had the same fields, as other repeated headers are. That hid the rows of a file without a header, such as `device,d-2` after `device,d-1`.
 
-The independent tester of inputs, a model, found that the fix stopped a short file at the valid row `ABC1234DE,Device`, before any release had it. So a device with three digits or more is no name either
+The independent tester of inputs, a model, found that the fix stopped a short file at the valid row `ASK1234DE,Device`, before any release had it. So a device with three digits or more is no name either
 if two other devices have letters and digits at the same indexes (`a_serial_number_beside_the_name_of_a_field_is_no_header`).
 
 **Cost.** One regular expression for each row. A row with only an invalid word as its identifier, and with its column's only `Email` or `Phone`, now stops the command at its line, as it did without a digit.

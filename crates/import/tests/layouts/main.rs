@@ -132,7 +132,7 @@ fn a_row_with_a_digit_and_the_name_of_a_field_is_no_header() {
 fn a_serial_number_beside_the_name_of_a_field_is_no_header() {
     let rows = "device,found_by\nKLM0412AB,Analyst\nRUT9921FC,Analyst\n";
     for label in ["Device", "ato;device;vpn"] {
-        let content = format!("{rows}ABC1234DE,{label}\n");
+        let content = format!("{rows}ASK1234DE,{label}\n");
         let reader = open_reader(&content, create_options(&[])).expect(label);
         assert_eq!(reader.filter(|row| matches!(row, Ok(Ok(_)))).count(), 3);
     }
