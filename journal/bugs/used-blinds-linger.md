@@ -9,8 +9,12 @@ of blinding terms were freed as they were.
 
 **Limit.** Values in registers, on the stack and inside the curve arithmetic are still not zeroized. Of two concurrent refills, one's spare blinds are discarded.
 
-**Not built.** Clearing the stack after each request would hide nothing from a reader of the node's memory. The node seeds its generator once, and that key gives every past blind.
-The same memory has the queries' identifiers, which are what a blind hides.
+**The generator.** A member node seeded its generator once, so that key gave every blind since the start, as a [review](../measurements/review-of-open-bugs-in-0.7.0.md) stressed.
+The server now overwrites it each second with a seed from the operating system. `rand::rng()` would not do, because it keeps its own key for 64 KiB of output. The simulator never reseeds, so its runs are unchanged.
+It costs one system call and one acquisition of the node's lock each second.
 
-**Tests.** `pool_keeps_no_copy_of_a_used_blind_and_gives_none_out_twice`, and `known_issue_memory_gives_dropped_blinds` for the limit.
+**Not built.** The live generator still gives the last second's blinds. Copies of a former seed, or of a job's own generator, can stay on a stack or in freed memory, and each gives at most one second's blinds.
+The same memory has recent queries' identifiers, which are what a blind hides, so clearing the stack would gain little.
+
+**Tests.** `pool_keeps_no_copy_of_a_used_blind_and_gives_none_out_twice`, `each_interval_has_a_new_seed`, and `known_issue_memory_gives_dropped_blinds` for the limit.
 Its first version searched only the stack, and found nothing in a build without incremental compilation.

@@ -49,7 +49,7 @@ Among lost data and wrong answers, only wrong clocks at the founding, the pollin
 | [Secret-dependent addresses](compute-cost.md) | **neither** | It is only recorded. Valgrind found it, so a deterministic test is possible too. | Read whole tables with masks, and rotate in constant time. |
 | [A corrupted slot](../bugs/cheating-organizations.md#holders) | argument | It shows a cost in availability. No promise covers it. | Require two table holders. |
 | [A hidden copy of a secret](../bugs/interrupted-write-keeps-secret.md) | two fixes, argument | Sound: Linux cannot link over an existing file. | none |
-| [Used blinds in memory](../bugs/used-blinds-linger.md) | partial fix, argument | Sound for current queries. The generator's key also gives the blinds of all earlier ones. | A generator that erases its key, and then clearing the stack. |
+| [Used blinds in memory](../bugs/used-blinds-linger.md) | partial fix, argument | Sound for current queries. The generator's key also gives the blinds of all earlier ones. | **Built since:** a reseeding each second. Clearing the stack and freed memory is left. |
 | [Disputes after a relay's restart](../bugs/relay-restart-groups-disputes.md) | **neither**, after a partial fix | The entry says that it was not tried. | Relays copy notices from each other. |
 
 ## Outages

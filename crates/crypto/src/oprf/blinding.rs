@@ -229,7 +229,7 @@ mod tests {
         black_box(&padding);
     }
 
-    /// Whether the stack keeps a blind depends on the compiler's settings. The generator always keeps its seed.
+    /// Whether the stack keeps a blind depends on the compiler's settings. The generator keeps its seed until it is reseeded.
     #[test]
     #[should_panic(expected = "memory gives a dropped blind")]
     fn known_issue_memory_gives_dropped_blinds() {

@@ -24,6 +24,7 @@ mod query_threads;
 mod report_age;
 mod report_changes;
 mod reports;
+mod reseeding;
 mod retokenization;
 mod staging;
 mod state_copy;

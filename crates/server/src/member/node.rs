@@ -27,6 +27,7 @@ use super::host::MemberHost;
 use super::levels::{ResponderControls, StoredLevels};
 use super::log_record_file::{restore_log_record, save_log_record};
 use super::query_queue::Queries;
+use super::reseeding::reseed_repeatedly;
 use super::token_backup::TokenBackups;
 use super::waiters::Waiters;
 use crate::attestation::{log_waits, prepare_runtime_directory};
@@ -231,6 +232,10 @@ impl Node {
         tokio::spawn(Arc::clone(&node.driver).run(poller, MemberHost::new(Arc::clone(&node))));
         let driver = Arc::clone(&node.driver);
         tokio::spawn(export_gateway_load(move || driver.lock_node().get_load()));
+        let driver = Arc::clone(&node.driver);
+        tokio::spawn(reseed_repeatedly(move |seed| {
+            driver.lock_node().reseed_rng(seed)
+        }));
         tokio::spawn(save_log_record(
             Arc::clone(&node.driver),
             config.manifest_dir.clone(),
