@@ -14,6 +14,7 @@ pub struct Contents {
     pub disputes: BTreeMap<String, usize>,
     pub outcomes: BTreeMap<u128, OutcomeRecord>,
     pub audit_log: Vec<AuditEntry>,
+    pub last_pruned: AuditPosition,
 }
 
 type Parameters = Query<BTreeMap<String, String>>;
@@ -83,12 +84,13 @@ async fn list_audit_entries(
     State(member): State<SharedMember>,
     Query(parameters): Parameters,
 ) -> Json<AuditPage> {
-    let log = &member.lock().contents.audit_log;
+    let contents = &member.lock().contents;
+    let log = &contents.audit_log;
     let after: usize = parameters["after"].parse().unwrap();
     Json(AuditPage {
         entries: log.iter().skip(after).take(2).cloned().collect(),
         next_after: (after.saturating_add(2) < log.len()).then(|| after as u64 + 2),
-        pruned: AuditPosition::default(),
+        pruned: contents.last_pruned,
         head: log.last().map(AuditEntry::get_position).unwrap_or_default(),
     })
 }
@@ -468,5 +470,30 @@ async fn an_unconfirmed_acceptance_does_not_say_that_the_reports_wait_for_one() 
     assert!(
         matches!(result, Err(ImportError::HistoryUnconfirmed { .. })),
         "{result:?}"
+    );
+}
+
+/// See journal/bugs/restore-appends-pruned-audit-entries.md.
+#[tokio::test]
+#[should_panic(expected = "old disks get their pruned entries again")]
+async fn known_issue_restore_onto_old_disks_appends_pruned_audit_entries() {
+    let mut entry_counts = Vec::new();
+    for is_behind in [false, true] {
+        let (directory, (client, member)) = (TempDir::new().unwrap(), start_filled_member().await);
+        let path = write_file(&client, &directory, BackupEncryption::Plaintext).await;
+        {
+            let member = &mut *member.lock();
+            let log = std::mem::take(&mut member.contents.audit_log);
+            member.contents.last_pruned = log.last().unwrap().get_position();
+            member.is_behind = is_behind;
+        }
+        let result = restore_backup(&client, &path, None, 2, |_, _| {}).await;
+        result.unwrap();
+        entry_counts.push(member.lock().contents.audit_log.len());
+    }
+    assert_eq!(entry_counts[0], 0);
+    assert_eq!(
+        entry_counts[1], 0,
+        "old disks get their pruned entries again"
     );
 }

@@ -46,6 +46,8 @@ struct Member {
     /// Whether the replacement is behind.
     is_replacement_behind: bool,
     store_number: u32,
+    /// Like `store_number`, it is part of the history ID.
+    accepted_loss_count: u32,
     refuses_acceptance: bool,
     /// Whether an acceptance starts the new history, and then fails.
     fails_after_acceptance: bool,
@@ -239,7 +241,8 @@ async fn get_status(State(member): State<SharedMember>) -> Json<Status> {
             true => HistoryState::Behind,
             false => HistoryState::Current,
         }),
-        history_id: id.clone().filter(|_| !member.is_behind),
+        history_id: (!member.is_behind)
+            .then(|| (member.store_number + (member.accepted_loss_count << 16)).to_string()),
         generation_id: id,
         leader: Some(0),
         ..StoreState::default()
@@ -257,6 +260,7 @@ async fn accept_loss(
     }
     let new_history =
         (request.generation_id).is_none_or(|id| id == member.store_number.to_string());
+    member.accepted_loss_count += u32::from(member.is_behind && new_history);
     member.is_behind &= !new_history;
     if member.fails_after_acceptance {
         return Err(StatusCode::FORBIDDEN);

@@ -189,7 +189,7 @@ impl State {
         position: Option<&PartPosition>,
     ) -> io::Result<Option<(DisputePart, Option<PartPosition>)>> {
         let read_dispute = || self.read_value::<MatchedDispute>(&Table::Matched.create_key(id));
-        // A dispute has few phases, so this ends.
+        // A dispute has few phases and steps, so this ends.
         while let Some(dispute) = read_dispute()? {
             let (phase, notice_id) = (get_phase(&dispute), dispute.compute_id());
             let position = position.filter(|position| position.phase == phase);
@@ -197,7 +197,11 @@ impl State {
             let (mut affected_ids, mut other_ids) = (Vec::new(), Vec::new());
             let (mut byte_count, mut next) = (0, None);
             self.visit_links(dispute.token, after, |report_id, link| {
-                match dispute.has_affected(notice_id, &link) {
+                // A restore runs no steps, so it gets the reports that the remaining ones will suspend.
+                let awaits_suspension = link.is_named
+                    && dispute.decision == Some(Decision::Suspend)
+                    && (dispute.resume_after.as_deref()).is_some_and(|last| report_id > last);
+                match awaits_suspension || dispute.has_affected(notice_id, &link) {
                     true => affected_ids.push(report_id.to_owned()),
                     false if link.is_named => other_ids.push(report_id.to_owned()),
                     false => return Ok(true),
@@ -211,7 +215,10 @@ impl State {
                 });
                 Ok(!is_full)
             })?;
-            if read_dispute()?.is_some_and(|later| get_phase(&later) == phase) {
+            let is_unchanged = |later: MatchedDispute| {
+                get_phase(&later) == phase && later.resume_after == dispute.resume_after
+            };
+            if read_dispute()?.is_some_and(is_unchanged) {
                 let part = DisputePart {
                     service_level: self.read_suspended_level(dispute.token)?,
                     dispute,

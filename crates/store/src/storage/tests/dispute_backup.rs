@@ -233,22 +233,33 @@ async fn only_an_unflagged_notice_from_before_a_loss_is_evaluated_again() {
     assert!(machine.freeze_ballot(id, 1).is_flagged);
 }
 
-/// See journal/bugs/backup-splits-large-decision.md.
-#[tokio::test]
-#[should_panic(expected = "the restored decision lacks its remaining steps")]
-async fn known_issue_backup_between_the_steps_of_a_decision_restores_a_part_of_it() {
+/// Returns the flags on [`TOKEN`] after the restore of a backup from between the steps of `decision`, and a retry of that.
+async fn count_flags_after_partial_decision(decision: Decision) -> u8 {
     let (mut source, mut restored) = (Machine::new().await, Machine::new().await);
     source.save_numbered_reports(nilhaven_api::limits::MAX_DISPUTED_REPORTS, "");
     let id = source.receive_dispute(0);
-    source.apply_change(source.read_first_step(id, Suspend, NOW_MS));
+    source.apply_change(source.read_first_step(id, decision, NOW_MS));
+    assert_eq!(source.count_flags()[0], 2);
     restored.restore_backup(&[source.back_up_disputes(), source.back_up_reports()].concat());
     for machine in [&mut source, &mut restored] {
-        machine.decide_dispute(id, Suspend, NOW_MS);
+        machine.decide_dispute(id, decision, NOW_MS);
     }
-    assert_eq!(source.count_flags(), [0, 1]);
+    assert_eq!(source.count_flags()[0], 0);
+    restored.count_flags()[0]
+}
+
+#[tokio::test]
+async fn backup_between_the_steps_of_a_suspension_restores_all_of_it() {
+    assert_eq!(count_flags_after_partial_decision(Suspend).await, 0);
+}
+
+/// See journal/bugs/backup-splits-large-decision.md.
+#[tokio::test]
+#[should_panic(expected = "the restored decision lacks its remaining steps")]
+async fn known_issue_backup_between_the_steps_of_a_retraction_restores_a_part_of_it() {
+    let flag_count = count_flags_after_partial_decision(Retract).await;
     assert_eq!(
-        restored.count_flags(),
-        [0, 1],
+        flag_count, 0,
         "the restored decision lacks its remaining steps"
     );
 }
