@@ -35,3 +35,18 @@ and the former mobile numbers of Brazil and Argentina. Unlike a search, that fin
 It costs 1 to 7 requests for each such identifier in a row without a `report_id`, at any store, since no store records which releases have filled it.
 An alias with arbitrary text, such as a 6to4 address, cannot be listed, and stays open.
 The tests are `a_row_keeps_the_id_of_an_alias_that_only_an_earlier_file_had` and `known_issue_an_alias_with_arbitrary_text_that_only_an_earlier_file_had_counts_twice`.
+
+## The search, built and rejected
+
+A prototype of 15 lines searched for the first identifier of each row with a derived ID, and took the ID of an imported report with the same content.
+Release 0.5.0 imported three 6to4 addresses, and one report was retracted. After the upgrade, a file had their IPv4 addresses.
+
+| | without the search | with it |
+|---|---|---|
+| sum for a live report, expected 1 | 2 | 1 |
+| sum for the retracted one, expected 0 | not run | 1 |
+| import of 10,000 new email addresses, three alternating runs | 4.0, 4.0 and 2.0 s | 10.0, 8.0 and 9.0 s |
+
+The times are from a debug build on an overloaded machine. So the search ends the double count of a live report, but still revives a retracted one, at least doubled the time of an ordinary import, and needs the scope `read`.
+It cannot be limited to suspicious rows: any IPv4 address has 6to4 forms, and any row without a device may have had `<NA>`.
+A duplicate check by content in the store would need neither a request nor a scope. It changes the outcomes of the store's log, and was not tried.

@@ -27,7 +27,7 @@ Among lost data and wrong answers, only wrong clocks at the founding, the pollin
 | [Truncated or joined values](../bugs/joined-and-truncated-identifiers.md), masks and model codes | rules built and undone, argument | Sound: each is also a valid identifier. | none |
 | [Caixa and LEIs](../bugs/second-forms-of-identifiers.md) | rejection built and undone | Sound only for an account without its operation code. | Normalization version 4, which converts the other forms. |
 | [Ignored columns](../bugs/screen-misjudges-ignored-columns.md#what-stays-open) | measurement, argument | Sound that the values cannot decide. It does not consider asking. | Require every column to be mapped or ignored by name. That breaks documented commands. |
-| [An old alias counts twice](../design/import-content-ids.md) | partial fix, argument | Sound for a retracted report, of which only the ID is kept. | Search for a live one, with a second OPRF evaluation and the scope `read`. |
+| [An old alias counts twice](../design/import-content-ids.md) | partial fix, argument | Sound for a retracted report, of which only the ID is kept. | **Built since, and [rejected](../design/import-content-ids.md#the-search-built-and-rejected):** a search finds a live one, but doubles an import's time and needs the scope `read`. A check in the store is left. |
 | [`--changes-since` omits a row](../bugs/screen-changes-list-unchanged-row.md) | two partial fixes | It is listed among the outages, but is a wrong answer. The heuristic prefers an omission to a false alarm. | **Built since:** a row is listed when in doubt. None for a replaced customer whom only a volatile column tells apart. |
 
 ## Privacy and security
