@@ -17,3 +17,22 @@
 A node that has *saved its record* under clocks that were ahead, and is down during a reboot of most aggregators, suspects one retention period of IDs before that wrong time. It refuses new queries while the right time passes through them.
 No fix keeps P7: its inputs are the same if the saved time was right, it has answered those IDs, and the clocks have booted behind on old disks. Release 0.6.0 serves in both histories.
 `known_issue_a_record_that_was_saved_under_clocks_that_were_ahead_refuses_new_ids_until_that_time` is expected to fail.
+
+### The attempt for a clean stop
+
+Since [no record is trusted across such a reboot](cold-restore-answers-again.md), that holds after every clean stop too. The tester of that fix, a model, proposed that a final record should make only the range that falls with the clocks suspect.
+It was built, and rejected, because it gives a second answer:
+
+1. All nodes stop, and their volumes are copied. Query IDs from just before that stop then get their first answers.
+2. All volumes return to the copies, and the aggregators reboot with clocks that are 10 minutes behind for 8 s. The range ends at that wrong time.
+3. After the correction, IDs that were `suspicious` get a final `clear`.
+
+| on real processes | with the prototype | without it |
+|---|---|---|
+| a second answer after those steps | 1 of 3 runs | 0 of 3 |
+| refusals after a clean stop under clocks that were ahead | 3 of 4 runs | 2 of 2, and 1 of 5 before the fix of the restore |
+
+The runs probably differ because a node whose sibling stops first marks its positions as outdated, which the prototype leaves as it was. With one node the result is certain, and both histories have the same inputs:
+the prototype fixes `known_issue_a_clean_stop_under_clocks_that_were_ahead_refuses_new_ids_until_that_time`, and fails `final_record_from_a_snapshot_reopens_no_id_of_its_time_after_clocks_that_were_behind`.
+
+A hash of the final record in `runtime_dir` could tell them apart, for a member with one node whose machine has not rebooted. It was not built.

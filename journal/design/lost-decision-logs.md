@@ -85,7 +85,36 @@ The independent tester of the answers, a model, reviewed these arguments, and fo
 - Lost records with *old* disks, and a sibling that was down for long, were [fixed later](../bugs/silent-sibling-answers-again.md) for IDs within the lead that the node knows.
 - A return of every machine to one snapshot, with right clocks, fitted no row either, and [is fixed](../bugs/snapshot-of-everything-answers-again.md).
 - The unchosen value is rejected for its cost, and not impossible. A sync of the answer's position before each response, at the gateway or in a sibling's memory, separates the two histories.
-- An unknown lead could be taken as 60 s. A member with one node down would then refuse for a minute after each power cut, so that was not built.
+- An unknown lead could be taken as 60 s. A member with one node down then refuses for a minute after each reboot of the aggregators.
+
+## Attempts at the last two limits
+
+Both fixes were built as prototypes. Each ends its second answer in the simulator, and was rejected for its cost.
+
+**An unknown lead as 60 s.** `known_issue_a_sibling_reopens_an_id_within_the_unknown_lead_of_a_node_that_is_down` shows the bug. It needs a client whose clock is ahead, a sibling that has not heard of that,
+and a rollback of most disks that no running node notices. One prototype assumes 60 s for every sibling, and the other only while one is disconnected.
+The table has the seconds from the last start until every running node of a member of three had answered a new ID, on real processes, in one run each.
+
+| fault | today | for a disconnected sibling | for every sibling |
+|---|---|---|---|
+| one member node is down, and the aggregators reboot in turn | 0.0 | 0.0 | 0.1 |
+| all aggregators reboot | 1.0 | 1.8 | 1.2 |
+| they and the member's nodes reboot | 2.4 | 2.2 | **61.5** |
+| one member node is down, and all aggregators reboot | 2.4 | **61.8** | **61.5** |
+
+The last two rows are inside the fault model, and the bug is not. The prototypes also fail two and five of the simulator's regular traces of lost values.
+Left to try: a node uses a higher lead only once every sibling has saved it. That needs an acknowledgement, and refuses IDs that are over 0.5 s ahead while a sibling is down.
+
+**A sync before each response.** `known_issue_a_lookup_opens_an_unchosen_value_after_a_crash_right_after_the_answer` shows the bug. The prototype saves the record in each step of the simulator that ends a query.
+That save takes no time there, so the sync was measured alone: two runs of 12 s for each form, on the virtual disk of a machine that was busy with builds and tests.
+
+| write, in ms | median | 99th percentile | 99.9th percentile | maximum |
+|---|---|---|---|---|
+| 4 KiB in place, and `fdatasync` | 0.3 and 1.8 | 6 and 10 | 63 and 98 | 185 and 254 |
+| 2 KiB in a new file, a rename and two `fsync` calls, as the record is saved | 0.9 and 6.1 | 18 and 18 | 30 and 32 | 38 and 41 |
+
+Every query would wait for one such sync after the acceptors' own, and under load for the end of the previous one too. The slowest exceed the deadline of 200 ms, and a stalled or full volume at the gateway would stop its answers.
+No load was run with that delay. Left to try: a copy of the position in a sibling's memory, which adds a round trip, and does not cover a crash of all nodes.
 
 ## Checks
 

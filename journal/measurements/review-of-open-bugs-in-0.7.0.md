@@ -21,7 +21,7 @@ Among lost data and wrong answers, only wrong clocks at the founding, the pollin
 |---|---|---|---|
 | [Expiry under a cover](../design/exact-expiry-under-a-cover.md) | two prototypes, rejected for their size | Real attempts. The entry itself shows that an exact design exists. | That design, with answers of 11 times the size. [Switches](../design/expiry-switches.md) remove 90% of the late answers. |
 | [A member cheats](../bugs/cheating-organizations.md) | prototype of a range proof, argument | A real attempt, outside the protocol. No promise covers it. | Range proofs for live members. No design exists for covers. |
-| [A second answer after lost disks](../design/lost-decision-logs.md#limits) | many fixes, argument | Sound for replaced aggregators, lost records and a return of all machines and clocks. The entry admits a fix for the two other cases. | Sync the position before each response. Take an unknown lead as 60 s. |
+| [A second answer after lost disks](../design/lost-decision-logs.md#limits) | many fixes, argument, and [two prototypes](../design/lost-decision-logs.md#attempts-at-the-last-two-limits) since the review | Sound for replaced aggregators, lost records and a return of all machines and clocks. The entry admits a fix for the two other cases. | Both were tried, work, and were rejected: a sync before each response delays every query, and an unknown lead of 60 s refuses queries for a minute after ordinary reboots. Untried: siblings acknowledge each lead or position. |
 | [Wrong clocks at the founding](../bugs/clocks-ahead-at-first-start.md) | argument | Sound: the inputs equal those of a later, correct run. For k new members while all older ones are down, that is only asserted. | none without an external source of time |
 | [A polling scorer's fallback](../bugs/polling-scorer.md) | two attempts, argument | Sound: the level does not exist before the poll. | none |
 | [Truncated or joined values](../bugs/joined-and-truncated-identifiers.md), masks and model codes | rules built and undone, argument | Sound: each is also a valid identifier. | none |

@@ -131,12 +131,7 @@ fn sibling_gives_no_second_answer_while_the_node_that_knows_is_paused_or_cut_off
             panic!("a member has two nodes");
         };
         // No status shows the vote to another node.
-        cluster.hold_frames(|frame| {
-            matches!(
-                frame.message,
-                Message::Aggregator(AggregatorMessage::Status(_))
-            )
-        });
+        cluster.hold_frames(is_status);
         let request = decide_request(&mut cluster, QUERIER);
         cluster.drop_held_frames();
         if is_paused {
@@ -161,6 +156,81 @@ fn sibling_gives_no_second_answer_while_the_node_that_knows_is_paused_or_cut_off
             Outcome::Rejected(Rejection::Expired)
         );
         get_sums(run_at_sibling(earlier_request));
+    }
+}
+
+fn is_status(frame: &Frame) -> bool {
+    matches!(
+        frame.message,
+        Message::Aggregator(AggregatorMessage::Status(_))
+    )
+}
+
+/// Node 0 answers an ID that is 50 s ahead and stops, the disks return to just before, and node 1 gets the retry.
+fn assert_sibling_reopens_no_future_id(is_lead_known: bool) {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    cluster.run_for(SECOND);
+    back_up_disks(&mut cluster);
+    // No status shows the vote to another node.
+    cluster.hold_frames(move |frame| {
+        is_status(frame) || (!is_lead_known && matches!(frame.message, Message::Sibling(_)))
+    });
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms() + 50_000, 0);
+    get_sums(run_request(&mut cluster, request));
+    cluster.kill_node(cluster.list_member_nodes(QUERIER)[0]);
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    restore_disks(&mut cluster, &A[..3]);
+    cluster.run_for(10 * SECOND);
+    cluster.submit_request(request, 1);
+    cluster.run_for(QUERY_DEADLINE);
+    let outcome = cluster.answers.pop().unwrap().outcome;
+    assert!(
+        matches!(outcome, Outcome::Rejected(_)),
+        "the query ID has a second value: {outcome:?}"
+    );
+}
+
+#[test]
+fn sibling_reopens_no_id_within_the_known_lead_of_a_node_that_is_down() {
+    assert_sibling_reopens_no_future_id(true);
+}
+
+#[test]
+#[should_panic(expected = "the query ID has a second value")]
+fn known_issue_a_sibling_reopens_an_id_within_the_unknown_lead_of_a_node_that_is_down() {
+    assert_sibling_reopens_no_future_id(false);
+}
+
+#[test]
+#[should_panic(expected = "the query ID has a second value")]
+fn known_issue_a_lookup_opens_an_unchosen_value_after_a_crash_right_after_the_answer() {
+    let mut cluster = start_system(1);
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    cluster.hold_frames(|frame| is_accept(frame) && frame.receiver != frame.sender);
+    run_request(&mut cluster, request);
+    cluster.run_for(SECOND);
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    let mut aggregators = A[..3].iter().copied();
+    let voter = aggregators.find(|&node| cluster.holds_value(node, &request.key));
+    back_up_disks(&mut cluster);
+    cluster.kill_node(voter.unwrap());
+    cluster.change_levels(OWNER);
+    cluster.run_for(2 * SECOND);
+    // The members save these positions, and their next save is after the crash.
+    crash_members(&mut cluster, ProcessKilled);
+    cluster.run_for(SECOND);
+    let expected = get_sums(run_request(&mut cluster, request));
+    crash_members(&mut cluster, ProcessKilled);
+    restore_disks(&mut cluster, &A[..3]);
+    for _ in 0..40 {
+        let outcome = run_request(&mut cluster, request);
+        assert!(
+            matches!(outcome, Outcome::Rejected(_)) || get_sums(outcome) == expected,
+            "the query ID has a second value"
+        );
     }
 }
 
@@ -455,12 +525,7 @@ fn known_issue_answers_during_the_wait_for_a_time_confirmation_expire_once_the_l
     cluster.run_for(3 * SECOND);
     back_up_disks(&mut cluster);
     // Only members 0 and 1 see the vote that is lost.
-    cluster.hold_frames(|frame| {
-        matches!(
-            frame.message,
-            Message::Aggregator(AggregatorMessage::Status(_))
-        ) && !is_node_of(frame.receiver, &[0, 1])
-    });
+    cluster.hold_frames(|frame| is_status(frame) && !is_node_of(frame.receiver, &[0, 1]));
     decide_request(&mut cluster, MemberId(0));
     cluster.run_for(3 * SECOND);
     cluster.drop_held_frames();

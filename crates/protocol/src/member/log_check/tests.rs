@@ -684,6 +684,34 @@ fn known_issue_a_record_that_was_saved_under_clocks_that_were_ahead_refuses_new_
     );
 }
 
+/// Returns a node that has stopped cleanly at `NOW_S`, and has then read `NOW_S - 600` after a restart without markers.
+fn restart_from_final_record_under_earlier_clocks() -> Scenario {
+    let mut scenario = Scenario::start();
+    scenario.restart_gateway();
+    restart_without_markers(&mut scenario, NOW_S - 600);
+    scenario.run_clock(NOW_S - 599, 10);
+    scenario
+}
+
+/// The record and the disks are from a snapshot, after which the node has answered the ID at `NOW_S`.
+#[test]
+fn final_record_from_a_snapshot_reopens_no_id_of_its_time_after_clocks_that_were_behind() {
+    let mut scenario = restart_from_final_record_under_earlier_clocks();
+    scenario.run_clock(NOW_S + 30, 1);
+    assert_eq!(scenario.find_lookup(NOW_S), Ok(Some(Lookup::AnyValue)));
+}
+
+/// The inputs are the same, but the saved time was 600 s ahead.
+#[test]
+#[should_panic(expected = "a new ID is refused")]
+fn known_issue_a_clean_stop_under_clocks_that_were_ahead_refuses_new_ids_until_that_time() {
+    let scenario = restart_from_final_record_under_earlier_clocks();
+    assert!(
+        scenario.check_id(NOW_S - 590).is_ok(),
+        "a new ID is refused"
+    );
+}
+
 #[test]
 fn node_that_was_cut_off_for_long_suspects_the_ids_of_an_absent_sibling_until_the_restart() {
     let mut scenario = start_connected_sibling();
