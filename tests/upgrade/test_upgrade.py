@@ -170,15 +170,18 @@ def check_new_reports(cluster, recording):
     wait_for_flags(cluster.nodes["m01-0"], identifiers, MEMBER_COUNT)
 
 
-def check_suspension(cluster, suspension):
+def check_suspension(cluster, suspension, release):
     """The report must have its own content again, and count for its undisputed identifier."""
     expected, nodes = suspension["report"], cluster.list_member_nodes(MEMBER_COUNT - 1)
     disputed, undisputed = expected["identifiers"]
+    if release == "0.6.0":
+        # Its suspension was an amendment, and the migration undoes that with another.
+        expected = expected | {"revision": 3}
     wait_for_flags(cluster.nodes["m01-0"], [undisputed], 1)
     assert cluster.nodes["m01-0"].get_sums([disputed])[0]["flagged_by"] == 0
     for node in nodes:
         report = node.send_request("GET", "/v1/reports/suspended").json()
-        assert report == expected | {"revision": 3, "suspended_identifiers": [disputed]}
+        assert report == expected | {"suspended_identifiers": [disputed]}
 
 
 def check_uphold(cluster, suspension):
@@ -256,7 +259,7 @@ def test_backup_of_release_0_6_0_restores_its_suspension(tmp_path, clock_library
 
         wait_until(lambda: all(map(is_behind, nodes)), "the empty store is behind")
         nodes[0].run_command(executable, "restore", tmp_path / BACKUP_NAME, **environment)
-        check_suspension(cluster, recording["suspension"])
+        check_suspension(cluster, recording["suspension"], "0.6.0")
         check_uphold(cluster, recording["suspension"])
 
 
@@ -273,7 +276,7 @@ def test_stored_data_opens_whole(release, tmp_path, clock_library):
         check_access(cluster, recording)
         check_retried_saves(cluster, recording)
         if suspension := recording.get("suspension"):
-            check_suspension(cluster, suspension)
+            check_suspension(cluster, suspension, release)
         check_cover(cluster, recording)
 
         # The migrated directories must open too.
@@ -286,7 +289,7 @@ def test_stored_data_opens_whole(release, tmp_path, clock_library):
         check_device_forms(cluster, recording)
         check_new_reports(cluster, recording)
         if suspension:
-            check_suspension(cluster, suspension)
+            check_suspension(cluster, suspension, release)
             check_uphold(cluster, suspension)
         check_stored_answers(cluster, recording)
         check_manifest_change(cluster, executable, environment)
