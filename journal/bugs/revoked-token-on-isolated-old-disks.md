@@ -14,7 +14,26 @@ Forwarding now has the same condition. Only the condition has a test, since the 
 **Cost.** After a reboot during an outage of all committees, unverified reads and revocations need `http.recovery_token`. A rebooted node that has never reached the aggregators forwards no query.
 
 **What remains.** Such a node accepts the token for status and signed manifests, which an operator needs to end that outage, but [no longer](revoked-token-attests-old-disk.md) for their approval or an attestation.
-A replaced machine that keeps running, or keeps its marker, and reaches no aggregator still accepts it for unverified reads. It has the inputs of an outage of the aggregators, in which revocations must work.
 
 **Tests.** `older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence`, and `without_aggregators_a_store_is_exported_only_as_unverified` on real processes.
-What remains is `known_issue_a_replaced_node_that_still_runs_accepts_a_token_that_was_revoked_since`, which is expected to fail.
+
+## Replaced machines that keep running
+
+**Found by** the developer of that fix, a model. A replaced machine that kept running, or kept its marker, and reached no aggregator still accepted the token for unverified reads.
+
+**Cause.** Any earlier read of the fence sufficed, since such a node has the inputs of an outage of the aggregators, in which revocations must work.
+An [independent reviewer](../measurements/review-of-open-bugs-in-0.7.0.md) noted that exports need not work with the same tokens.
+
+**Fix.** A read that skips the fence's lease for its data now needs that lease for its token (`TokenFreshness::Fenced`), and waits up to 3 s for it. That covers `unverified=true` on any route, and the backups of tokens, disputes and statistics.
+Reading the routes showed two more: `restore=true` returned a report without the lease, and `/v1/backup-keys` the key of any backup. Single sign-on and `http.recovery_token` are exempt, as before.
+Requiring the lease on every route of the store would have been simpler, but would stop revocations during an outage.
+
+**Cost.** After 3 s without a majority of any committee, an export, a backup or a backup's key needs one of those two. No recovery token exists by default, and one that did could never be revoked.
+So the operator sets it on one node and restarts that node, which needs no aggregator. A scheduled `backup --unverified` fails during the outage. It works again with the next read of the fence.
+
+**What remains.** The replaced node still accepts the token for status, for writes, to list and revoke its own tokens and approvals, and to check a backup against its store, which returns one bit.
+By reading, a store that is behind also returns a live report by its ID while `accept-loss` waits for a scoring service.
+
+**Tests.** `replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverified_read` was the expected failure. It now asks for the freshness that these routes use, and checks that the one for revocations is still granted.
+`running_node_without_aggregators_revokes_tokens_but_exports_only_to_the_recovery_token` runs on real processes: the refusals, a revocation, a backup from the default configuration, and the end of the refusal.
+With an executable from before the fix, it failed with status 200 for the reports, the audit log and a backup key. Three tests that read as unverified now use the recovery token, with the same assertions.

@@ -34,7 +34,7 @@ Among lost data and wrong answers, only wrong clocks at the founding, the pollin
 
 | subject | evidence | judgement | fix left to try |
 |---|---|---|---|
-| [A revoked token at replaced nodes](../bugs/revoked-token-on-isolated-old-disks.md) | partial fix, argument | The node cannot tell this from an outage. But only revocations must work then, not exports. | Require `http.recovery_token` for unverified reads once the last read of the fence is old, as after a reboot. |
+| [A revoked token at replaced nodes](../bugs/revoked-token-on-isolated-old-disks.md) | partial fix, argument | The node cannot tell this from an outage. But only revocations must work then, not exports. | [Built since](../bugs/revoked-token-on-isolated-old-disks.md#replaced-machines-that-keep-running): unverified reads and backups need `http.recovery_token` once the last read of the fence is 3 s old. |
 | [A `submit` token confirms a guess](../bugs/report-state-confirms-guesses.md) | partial fix, argument | Sound: a retry and a guess have the same bytes. | None for the guess. One audit entry could count the wrong ones. |
 | [The checksum of an erased identifier](../bugs/checksum-of-erased-identifier.md) | argument | Sound for the API. It does not cover exports and backups, whose checksum has no key and allows guesses offline. | A keyed checksum, for those files only. |
 | [A lone leaver](../bugs/member-change-isolates-mate.md) | argument | Sound for exact sums. | none |

@@ -331,6 +331,8 @@ pub enum TokenFreshness {
     Confirmed,
     /// The store's leader has confirmed it within the last few seconds.
     Current,
+    /// Like `Current`, and the aggregators have as recently shown the revocations of any machines that replaced the group.
+    Fenced,
 }
 
 #[cfg(test)]

@@ -174,6 +174,11 @@ pub enum Unavailability {
         "the token is unknown, but the store's disks may be empty or old; see /readyz, and if the store is behind, restore it with the token `config` or http.recovery_token"
     )]
     UnknownToken,
+    /// Machines that have replaced this one may have revoked the token. It is never sent to a peer.
+    #[error(
+        "the token may have been revoked on other machines, because this node has reached no majority of the aggregators for 3 s; see /readyz, or set http.recovery_token, restart the node, and use that token with `unverified=true` or `--unverified`"
+    )]
+    NoFenceLease,
 }
 
 /// The node holds no freshness lease, so its index may lack acknowledged reports.

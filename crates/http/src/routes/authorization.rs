@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hyper::Uri;
 use hyper::header::{self, HeaderMap, HeaderValue};
 use nilhaven_api::ProblemCode::{NotReady, NotSaved};
 use nilhaven_api::limits::MAX_BODY_BYTES;
@@ -15,6 +16,7 @@ use subtle::ConstantTimeEq;
 use tokio::time::timeout_at;
 
 use super::reason::parse_reason;
+use super::reports::parse_flag;
 use super::{Request, parse_parameters};
 use crate::body::RequestBody;
 use crate::connection_table::ConnectionState;
@@ -45,11 +47,24 @@ pub(super) enum Access {
     WithoutStore(Scope),
     /// Reads from the store.
     Read(Scope),
+    /// Reads from the store, which may be one that other machines have replaced. So the token check needs the aggregators.
+    UnverifiedRead(Scope),
     /// Writes to the store.
     Write(Scope),
 }
 
 impl Access {
+    /// Turns a `Read` with `unverified=true` or `restore=true` into an `UnverifiedRead`. The handler rejects an invalid value.
+    fn apply_read_flags(self, uri: &Uri) -> Self {
+        let is_set = |flag| matches!(parse_flag(uri, flag), Ok(true));
+        match self {
+            Self::Read(scope) if is_set("unverified") || is_set("restore") => {
+                Self::UnverifiedRead(scope)
+            }
+            _ => self,
+        }
+    }
+
     fn get_requirements(self) -> (Option<Scope>, TokenFreshness) {
         match self {
             Self::Status => (None, TokenFreshness::Local),
@@ -57,6 +72,7 @@ impl Access {
             Self::ManifestApproval => (Some(Scope::Admin), TokenFreshness::Confirmed),
             Self::WithoutStore(scope) => (Some(scope), TokenFreshness::Confirmed),
             Self::Read(scope) | Self::Write(scope) => (Some(scope), TokenFreshness::Current),
+            Self::UnverifiedRead(scope) => (Some(scope), TokenFreshness::Fenced),
         }
     }
 }
@@ -147,6 +163,7 @@ impl<B: NodeBackend> Authorizer<B> {
         access: Access,
     ) -> Result<Requester, Rejection> {
         let credentials = Credentials::from_request(request)?;
+        let access = access.apply_read_flags(request.uri());
         let caller = self.check_access(&credentials, access).await?;
         request.body().connection.mark_authenticated();
         self.create_requester(caller, request.headers())
@@ -174,7 +191,7 @@ impl<B: NodeBackend> Authorizer<B> {
 
     /// Lets a token that the node's own table accepts send a body. That check does not wait for the
     /// store, because an unread body holds the flow-control window of its HTTP/2 connection.
-    /// Rejects any query parameter, unless `access` only reads.
+    /// Rejects any query parameter, unless `access` is `Status` or `Read`.
     pub(super) async fn guard_body(
         &self,
         request: Request,
@@ -184,6 +201,7 @@ impl<B: NodeBackend> Authorizer<B> {
             Access::Status | Access::Read(_) => Ok([]),
             _ => parse_parameters(request.uri(), []),
         };
+        let access = access.apply_read_flags(request.uri());
         let reason_headers = request.headers().clone();
         let (credentials, body) = split_request(request)?;
         let caller = (self.check_token(&credentials, access, TokenFreshness::Local)).await?;

@@ -231,7 +231,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::POST, "/v1/backup-keys", _) => {
                 let (caller, body) = authorizer
-                    .guard_body(request, Access::Write(Scope::Admin))
+                    .guard_body(request, Access::UnverifiedRead(Scope::Admin))
                     .await?;
                 backup_keys::get_backup_key(&*self.backend, caller, body).await
             }
@@ -262,7 +262,7 @@ impl<B: MemberBackend> MemberRouter<B> {
                 _,
             ) => Ok(reject_method("POST")),
             (&Method::GET, "/v1/dispute-backup", _) => {
-                authorize(Access::Read(Scope::Admin)).await?;
+                authorize(Access::UnverifiedRead(Scope::Admin)).await?;
                 dispute_backup::back_up_disputes(&*self.backend, request.uri()).await
             }
             (&Method::POST, "/v1/dispute-backup", _) => {
@@ -323,7 +323,7 @@ impl<B: MemberBackend> MemberRouter<B> {
                 tokens::list_tokens(&*self.backend).await
             }
             (&Method::GET, "/v1/token-backup", _) => {
-                let caller = authorize(Access::Read(Scope::Admin)).await?;
+                let caller = authorize(Access::UnverifiedRead(Scope::Admin)).await?;
                 let [version] = super::parse_parameters(request.uri(), ["backup_version"])?;
                 backup::check_backup_version(version)?;
                 tokens::back_up_tokens(&*self.backend, caller).await

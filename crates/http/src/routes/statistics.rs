@@ -46,7 +46,7 @@ pub(super) async fn answer_request<B: MemberBackend>(
         }
         (_, "/v1/statistics") => Ok(reject_method("GET, HEAD")),
         (&Method::GET, _) => {
-            (authorizer.authorize(&request, Access::Read(Scope::Admin))).await?;
+            (authorizer.authorize(&request, Access::UnverifiedRead(Scope::Admin))).await?;
             let [after] = parse_parameters(request.uri(), ["after"])?;
             let after = hex::decode(after.unwrap_or_default()).map_err(|_| {
                 FieldError::new("after", "expected the next_after of the previous page")

@@ -97,7 +97,7 @@ impl NodeBackend for MockBackend {
         if freshness == TokenFreshness::Confirmed {
             drop(self.confirmation_lock.read().await);
         }
-        if freshness == TokenFreshness::Current {
+        if freshness >= TokenFreshness::Current {
             drop(self.lease_lock.read().await);
         }
         if matches!(credential, Credential::Secret(_)) && self.lease_lock.try_read().is_err() {

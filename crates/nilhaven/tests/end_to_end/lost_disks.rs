@@ -210,7 +210,7 @@ fn without_aggregators_a_store_is_exported_only_as_unverified() {
     restart_node();
     // The disk is intact, but other machines may have replaced this one.
     assert_eq!(cluster.send(node, "GET", "/v1/reports", "").status, 503);
-    let output = run_command(&cluster, &["export", "--unverified"]).unwrap();
+    let output = run_recovery_command(&["export", "--unverified"]).unwrap();
     assert!(output.contains("case-2"), "{output}");
 
     replace_directories(&cluster);
@@ -247,6 +247,79 @@ fn without_aggregators_a_store_is_exported_only_as_unverified() {
         output.contains("case-1") && !output.contains("case-2"),
         "{output}"
     );
+}
+
+#[test]
+fn running_node_without_aggregators_revokes_tokens_but_exports_only_to_the_recovery_token() {
+    let cluster = TestCluster::start();
+    let (node, aggregators) = (NODES[0], ["a0", "a1", "a2"]);
+    cluster.save_report(node, "case-1", &["kept"]);
+    let token = format!("nh_{}", "5".repeat(48));
+    let creation = format!(r#"{{"name": "leaked", "scopes": ["read"], "token": "{token}"}}"#);
+    let response = cluster.send_until_available(node, "POST", "/v1/tokens", &creation);
+    assert!(response.status < 300, "{response:?}");
+    for name in aggregators {
+        cluster.processes.kill_node(name).unwrap();
+    }
+    let wait_for_status = |token: &str, method: &str, path: &str, expected: u16| {
+        wait_until("the expected status", || {
+            let response = cluster.send_with_token(node, token, method, path, "");
+            (response.status == expected).then_some(()).ok_or(response)
+        });
+    };
+    wait_for_status(&token, "GET", "/v1/reports/case-1", 503);
+
+    // The node cannot tell this outage from its replacement by machines that have revoked the token.
+    let search = r#"{"identifier": {"type": "device", "value": "kept"}}"#;
+    std::thread::scope(|scope| {
+        for (method, path, body) in [
+            ("GET", "/v1/reports?unverified=true", ""),
+            ("GET", "/v1/reports?order=newest&unverified=true", ""),
+            ("GET", "/v1/reports/case-1?unverified=true", ""),
+            ("GET", "/v1/reports/case-1?restore=true", ""),
+            ("POST", "/v1/report-searches?unverified=true", search),
+            ("GET", "/v1/audit?unverified=true", ""),
+            ("GET", "/v1/token-backup", ""),
+            ("GET", "/v1/dispute-backup", ""),
+            ("GET", "/v1/statistics-backup", ""),
+            ("POST", "/v1/backup-keys", "{}"),
+        ] {
+            let cluster = &cluster;
+            scope.spawn(move || {
+                wait_until("a 503 that names http.recovery_token", || {
+                    let response = cluster.send(node, method, path, body);
+                    assert_eq!(response.status, 503, "{path}: {response:?}");
+                    let has_remedy = response.text.contains("http.recovery_token");
+                    has_remedy.then_some(()).ok_or(response)
+                });
+            });
+        }
+    });
+    wait_until("the revocation", || {
+        cluster.send(node, "DELETE", "/v1/tokens/leaked", "");
+        let response = cluster.send_with_token(node, &token, "GET", "/v1/status", "");
+        (response.status == 401).then_some(()).ok_or(response)
+    });
+
+    // No recovery token exists by default, so the operator sets one during the outage.
+    cluster.set_recovery_token(NODES[1]);
+    cluster.processes.kill_node(NODES[1]).unwrap();
+    cluster.processes.start_node(NODES[1]).unwrap();
+    let entry = cluster.file.find_node(NODES[1]).unwrap();
+    let backup = entry.data_dir.with_extension("backup");
+    wait_until("the backup", || {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["backup", "--unverified", "--json", "--url", &entry.url]);
+        let command = command.arg(&backup).env("NILHAVEN_TOKEN", RECOVERY_TOKEN);
+        let output = command.output().unwrap();
+        output.status.success().then_some(()).ok_or(output)
+    });
+
+    for name in aggregators {
+        cluster.processes.start_node(name).unwrap();
+    }
+    let response = cluster.send_until_available(node, "GET", "/v1/reports?unverified=true", "");
+    assert!(response.text.contains("case-1"), "{response:?}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use nilhaven_config::{AggregatorConfig, MemberConfig};
 use nilhaven_scoring::ScorerConfig;
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, build_command, build_report, wait_until};
+use crate::harness::{RECOVERY_TOKEN, TestCluster, build_command, build_report, wait_until};
 
 const DAY: SignedDuration = SignedDuration::from_hours(24);
 const YEAR: SignedDuration = SignedDuration::from_hours(365 * 24);
@@ -72,9 +72,16 @@ fn get_report_state(cluster: &TestCluster, report_id: &str) -> Value {
     cluster.send_until_available(NODE, "GET", &path, "").json["state"].take()
 }
 
-/// Reads with `unverified=true`, which a node requires while it cannot reach the aggregators.
+/// Reads with `unverified=true` and `http.recovery_token`, which a node requires while it cannot reach the aggregators.
 fn get_unverified_report_state(cluster: &TestCluster, report_id: &str) -> Value {
-    get_report_state(cluster, &format!("{report_id}?unverified=true"))
+    let path = format!("/v1/reports/{report_id}?unverified=true");
+    wait_until("a status other than 503", || {
+        let mut response = cluster.send_with_token(NODE, RECOVERY_TOKEN, "GET", &path, "");
+        match response.status {
+            503 => Err(response),
+            _ => Ok(response.json["state"].take()),
+        }
+    })
 }
 
 fn wait_for_score_sum(cluster: &TestCluster, device: &str, expected: u64) {
@@ -101,6 +108,7 @@ fn leader_that_is_ahead_and_partitioned_neither_hides_nor_purges_a_report() {
             "{response:?}"
         );
     };
+    cluster.set_recovery_token(NODE);
     // The first partition includes the node's start, and the second begins while it runs.
     set_partition(&cluster, true);
     restart_with_clock_error(&cluster, NODE, DAY * 2);
@@ -506,6 +514,7 @@ fn read_shows_an_overdue_report_as_expired_before_the_leader_can_expire_it() {
     let lifetime = SignedDuration::from_secs(5);
     save_dated_report(&cluster, "expires-soon", "expires_at", lifetime);
     cluster.processes.kill_node(NODE).unwrap();
+    cluster.set_recovery_token(NODE);
     // The partition prolongs the moment after a start in which the agreed time is unknown.
     set_partition(&cluster, true);
     std::thread::sleep(lifetime.unsigned_abs() + OBSERVATION_TIME);

@@ -218,7 +218,7 @@ impl NodeBackend for Node {
     ) -> Result<Option<Caller>, Unavailable> {
         let caller = self.store.find_caller(credential, freshness).await;
         caller.map_err(|cause| match cause {
-            Unavailability::UncertainTokenExpiry | Unavailability::UnknownRevocations | Unavailability::UnreadFence | Unavailability::UnknownToken => Unavailable(cause.to_string()),
+            Unavailability::UncertainTokenExpiry | Unavailability::UnknownRevocations | Unavailability::UnreadFence | Unavailability::NoFenceLease | Unavailability::UnknownToken => Unavailable(cause.to_string()),
             _ => Unavailable(format!(
                 "the report store is unavailable, so the member's other nodes cannot confirm the bearer token: {cause}"
             ))

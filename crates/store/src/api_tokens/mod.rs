@@ -43,6 +43,12 @@ async fn wait_for_earlier_revocations(node: Arc<Node>) -> Result<(), Unavailabil
         .map_err(|_| Unavailability::UnreadFence)
 }
 
+async fn wait_for_fence_lease(node: Arc<Node>) -> Result<(), Unavailability> {
+    let lease = node.history.fence.wait_for_lease();
+    (tokio::time::timeout(node.get_request_timeout(), lease).await)
+        .map_err(|_| Unavailability::NoFenceLease)
+}
+
 impl Store {
     /// Returns the holder of `credential`, or `None` if it is unknown, revoked or expired.
     ///
@@ -67,7 +73,9 @@ impl Store {
             return Ok(None);
         }
         let refresh_timeout = match required {
-            TokenFreshness::Current if !node.has_lease() => Some(node.get_request_timeout()),
+            TokenFreshness::Current | TokenFreshness::Fenced if !node.has_lease() => {
+                Some(node.get_request_timeout())
+            }
             _ if record.is_some() && freshness >= Some(required.min(TokenFreshness::Confirmed)) => {
                 None
             }
@@ -83,10 +91,13 @@ impl Store {
             (record, _) = node.api_tokens.find_record(&hash, &node.history.fence);
         }
         // This follows the refresh, because an open log has been compared with the marker.
-        if required == TokenFreshness::Current && record.is_some() {
+        if required >= TokenFreshness::Current && record.is_some() {
             if !knows_earlier_revocations(node) {
                 self.run_on_store_thread(wait_for_earlier_revocations)
                     .await?;
+            }
+            if required == TokenFreshness::Fenced && !node.history.fence.has_lease() {
+                self.run_on_store_thread(wait_for_fence_lease).await?;
             }
             (record, _) = node.api_tokens.find_record(&hash, &node.history.fence);
         }

@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use nilhaven_api::TokenFreshness::{Confirmed, Current, Local};
+use nilhaven_api::TokenFreshness::{Confirmed, Current, Fenced, Local};
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
-use nilhaven_store::{FenceTag, Store, StoreError, Witness};
+use nilhaven_store::{FenceTag, Store, StoreError, Unavailability, Witness};
 
 use crate::harness::*;
 
@@ -498,8 +498,7 @@ async fn node_that_missed_a_revocation_accepts_no_token_from_siblings_on_older_d
 }
 
 #[tokio::test]
-#[should_panic(expected = "the revoked token is accepted")]
-async fn known_issue_a_replaced_node_that_still_runs_accepts_a_token_that_was_revoked_since() {
+async fn replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverified_read() {
     let (replaced, replacement) = (Group::start(1).await, Group::start(1).await);
     let secret = create_token(&replaced, "operator").await;
     let store = replaced.get_store(0);
@@ -513,9 +512,13 @@ async fn known_issue_a_replaced_node_that_still_runs_accepts_a_token_that_was_re
         store.check_fence().is_err()
     })
     .await;
-    let caller = store.find_caller(to_credential(&secret), Current).await;
+    let caller = store.find_caller(to_credential(&secret), Fenced).await;
     assert!(
         !matches!(caller, Ok(Some(_))),
         "the revoked token is accepted"
     );
+    assert_eq!(caller, Err(Unavailability::NoFenceLease));
+    // An outage of the aggregators looks the same, and must not prevent a revocation.
+    let caller = store.find_caller(Credential::Config, Current).await;
+    assert!(matches!(caller, Ok(Some(_))), "{caller:?}");
 }
