@@ -30,6 +30,7 @@ Requiring the lease on every route of the store would have been simpler, but wou
 
 **Cost.** After 3 s without a majority of any committee, an export, a backup or a backup's key needs one of those two. No recovery token exists by default, and one that did could never be revoked.
 So the operator sets it on one node and restarts that node, which needs no aggregator. A scheduled `backup --unverified` fails during the outage. It works again with the next read of the fence.
+An independent tester, a model, found that the fix holds with three and five nodes, and that `export --unverified` with an API token retries silently for over 55 s during the outage. `backup` fails after 15 s, and names the remedy.
 
 **What remains.** The replaced node still accepts the token for status, for writes, to list and revoke its own tokens and approvals, and to check a backup against its store, which returns one bit.
 By reading, a store that is behind also returns a live report by its ID while `accept-loss` waits for a scoring service.
