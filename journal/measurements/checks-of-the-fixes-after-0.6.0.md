@@ -104,3 +104,29 @@ Leads that these checks did not run, with a link where one was followed up:
 - An automatic reload [keeps](../bugs/reload-keeps-removed-certificates.md) a cross-signed certificate that was removed on purpose, until SIGHUP.
 
 Reproductions that these fixes have outdated: `unapproved_restore_is_written` needs an `export` approval for its list of recent reports, six scripts that use `--add` need `--accept-exposure`, and `concurrent_imports_share_files` expects a former file name.
+
+## Before release 0.7.0
+
+Three testers began on bc19d352, and others tried each group of fixes. The load average was 100 to 640, so no run says anything about the 200 ms.
+
+| tester, a model | finds | what held |
+|---|---|---|
+| recorded histories | 1: a [second answer](../bugs/cold-restore-answers-again.md), which was wider than its known issue | 17 histories with 355,043 requests and 939 faults, among them membership changes, following backups and scoring services. All 59 second answers of 45 further power cuts had that cause. The 310 refusals above did not recur |
+| clients and the manual | 3: late answers at the reload of a large revocation list, a regression in Python, and a wrong `CLEAR` in an example | the console's ten cases; 17 of 19 public inputs; 2,250 checks of revocation lists; every command of the changed pages except Maven's. The threat model got three corrections |
+| the upgrade and the operator's tools | 2: a [lasting outage](../bugs/clocks-ahead-at-boot-refuse-later.md), which was a regression, and a [flag that the upgrade removed](../bugs/upgrade-suspends-reinstated-report.md); also gaps in the changelog | 61 upgrades with kills; 99,830 identifier values with unchanged forms; 9 replaced aggregators |
+| fixes of the store | 1: a wrong time limit in the manual | 2,457 acknowledged writes under disk faults; 60 disputes across 33 kills |
+| fixes of restores | 2, of which 1 was a regression that was worse than its bug | backups of 0.6.0 with 38 pairs of operations; five layouts of differing old copies |
+| fixes of the lost-log check | 2: a further second answer, and a wider refusal after wrong clocks | restarts and the upgrade without a refusal; 12 kinds of restore |
+| fixes of input and access | 4, all regressions | 2,940 checks of revocation lists; 360 generated files |
+| second fixes, and tokens for exports | none, apart from two sentences of the manual | 27 sequences of suspensions through an upgrade; 54 new customers in `--changes-since` |
+
+**What it showed.** A known issue hid a wider bug, because nobody had tried its trigger with three nodes. A lead that had only been read, the loss between handovers, was a real second answer.
+Refusing whenever a backup of 0.6.0 is ambiguous was wrong: the common case then left retracted reports flagging, so the refusal was narrowed, and the rare overwrite is a known issue again.
+
+Leads that nobody has explained:
+
+- `stalled_log_reader_stops_nodes` once gave none of 15 verdicts at a load average of 550, and then held five times.
+- Two runs with a slow leader at a load average of 630 failed 31 and 40 of 50 saves. Seven repetitions failed at most one.
+- A scoring service took 35 s for 400,000 identifiers, against 24 s with 0.6.0, in one pair of runs. It gets more requests, since every instance is now asked.
+- A refused `export --unverified` retries for 2 minutes before it names `http.recovery_token`.
+- One run of power cuts gave 168 retries of answered IDs a 410. The three that were examined are the known case of `confirm-time`.
