@@ -7,7 +7,7 @@
 **Fix.** It spares a report that is live, has a later revision and another expiry than the suspension, and has not got that from the migration of another dispute.
 The rule reads only replicated rows. It also applies whenever the store already has the decision, because several nodes can propose the migration, and a repeated entry is a restore of the same row.
 
-**What stays open.** The restore of that release's backup into a store without the decision still suspends the report. The suspension must precede the report, and a store that has lost the decision
+**What stays open.** The restore of that release's backup into a store without the decision still suspends the report, and one onto old disks from before the amendment leaves it suspended. The suspension must precede the report, and a store that has lost the decision
 can have later revisions that never saw it. Ending the suspension on such evidence would flag a customer whose dispute is pending. `uphold` ends it.
 
 **Cost.** One read for each listed report, once. An amendment that had ended a suspension by accident is not undone either; the dispute lists the report as not suspended.
