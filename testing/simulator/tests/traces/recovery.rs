@@ -281,6 +281,31 @@ fn replies_to_an_earlier_run_do_not_lead_back_into_its_epoch() {
     assert!(cluster.get_marks(A[0]).unwrap().epoch > used_epoch);
 }
 
+/// A source refuses an epoch that it already knows, which conceals this rule from the trace above.
+#[test]
+fn replies_to_an_earlier_run_complete_no_round() {
+    let mut cluster = start_cluster(1, 3600);
+    cluster.hold_frames(|frame| {
+        let Message::Acceptor(message) = &frame.message else {
+            return false;
+        };
+        frame.sender != A[0] && matches!(message, AcceptorMessage::RecoveryReply { .. })
+    });
+    cluster.restart_node(A[0], Replaced);
+    cluster.run_for(BALLOT_TIME);
+
+    // The second run gets the replies to the first run, and no peer gets its own request.
+    cluster.restart_node(A[0], Replaced);
+    cluster.hold_frames(|frame| {
+        frame.receiver != A[0] && get_recovery_request(frame) == Some(&ReadEpoch)
+    });
+    let is_epoch_sync = |frame: &Frame| matches!(get_recovery_request(frame), Some(SyncEpoch(..)));
+    assert_eq!(cluster.run_until_frame(RECOVERY_TIME, is_epoch_sync), None);
+    cluster.hold_frames(|_| false);
+    cluster.run_for(RECOVERY_TIME);
+    assert_voting(&cluster, &A);
+}
+
 #[test]
 fn a_forgotten_vote_does_not_complete_a_quorum_later() {
     let mut cluster = start_cluster(1, 3600);

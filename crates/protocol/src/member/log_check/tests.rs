@@ -244,6 +244,19 @@ fn shares_of_a_replaced_process_never_count_again() {
 }
 
 #[test]
+fn retired_run_with_a_higher_position_does_not_displace_its_successor() {
+    let mut scenario = Scenario::start();
+    let retired = scenario.start_run(0, 5);
+    scenario.empty_all_disks();
+    assert!(scenario.run_clock(NOW_S + 1, 1));
+    let successor = scenario.start_run(0, 2).synced;
+    let (check, acceptor) = (&mut scenario.check, get_address(0));
+    assert!(!check.check_status(acceptor, &retired, 3, 0));
+    assert_eq!(check.get_run_id(acceptor), Some(successor.run_id));
+    assert!(check.observe_position(acceptor, successor));
+}
+
+#[test]
 fn loss_refuses_provisionally_until_new_ids_are_served() {
     let mut scenario = Scenario::start();
     let last_id = QueryKey::create_first_in_bucket(NOW_S + 62).query_id;
