@@ -481,6 +481,27 @@ fn recovered_value_is_a_copy_until_the_acceptor_votes_in_its_ballot() {
 }
 
 #[test]
+fn sync_that_precedes_the_merged_values_does_not_end_the_recovery() {
+    let mut committee = Committee::start(3);
+    let (key, ballot) = (create_key(START_MS), committee.create_ballot());
+    assert_eq!(committee.accept_value(&[0, 1], key, ballot), 2);
+    committee.replace_node(0, 0);
+    // The recovery's epoch is usable, and its sources are not yet fenced.
+    committee.run_for(200 * MILLISECOND);
+    let early_sequence = committee.acceptors[0].get_last_sequence();
+    committee.stalled = vec![0];
+    committee.run_for(SECOND);
+
+    let acceptor = &mut committee.acceptors[0];
+    assert!(acceptor.get_store().is_copy(&key).unwrap());
+    let last_sequence = acceptor.get_last_sequence();
+    for (sequence, is_voting) in [(early_sequence, false), (last_sequence, true)] {
+        acceptor.handle_synced(sequence, committee.now, &mut Outbox::default());
+        assert_eq!(acceptor.get_state().is_voting, is_voting, "{sequence}");
+    }
+}
+
+#[test]
 fn recovery_replaces_a_source_whose_disk_has_stalled() {
     let mut committee = Committee::start(5);
     committee.stalled = vec![1];
