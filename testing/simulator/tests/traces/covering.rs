@@ -306,6 +306,23 @@ fn altered_words_are_not_used_while_their_confirmation_is_late() {
 }
 
 #[test]
+fn two_holders_that_disagree_do_not_cover_the_owner_without_a_third() {
+    check_each_holder(|cluster, holder_index, _| {
+        let Holders { table, key } = get_holders(cluster);
+        let querier_index = if key.contains(&holder_index) {
+            table[0]
+        } else {
+            key[0]
+        };
+        alter_words(cluster, holder_index);
+        let others = list_holders_of_same_kind(cluster, holder_index);
+        cluster.hold_frames(move |frame| is_standby_reply(frame, &others[1..]));
+        let (counts, _) = get_sums(run_query(cluster, querier_index));
+        assert_eq!(counts.counted, counts.live, "holder {holder_index}");
+    });
+}
+
+#[test]
 fn a_holders_own_words_alone_never_cover_the_owner_in_its_query() {
     check_each_holder(|cluster, holder_index, tallies| {
         let others = list_holders_of_same_kind(cluster, holder_index);
