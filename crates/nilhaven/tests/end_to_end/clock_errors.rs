@@ -4,10 +4,12 @@ use nilhaven_config::AggregatorConfig;
 use nilhaven_decisions::format::encode_header;
 use nilhaven_protocol::decision_store::Marks;
 
-use crate::harness::{TestCluster, build_query, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, build_query, wait_until};
 
 const AGGREGATORS: [&str; 3] = ["a0", "a1", "a2"];
 const EIGHT_HOURS_MS: i64 = 8 * 3_600_000;
+/// How long member nodes refuse queries after most aggregators have started with empty disks.
+const LOST_LOG_DELAY: std::time::Duration = std::time::Duration::from_secs(61);
 
 fn kill_aggregators(cluster: &TestCluster) {
     for name in AGGREGATORS {
@@ -41,6 +43,9 @@ fn corrected_clock_error_leaves_no_outage_and_changes_no_answer() {
         cluster.processes.erase_data(name).unwrap();
     }
     run_with_wrong_clocks();
+    (cluster.processes)
+        .wait_until_node_ready("m00-0", LOST_LOG_DELAY + TIMEOUT)
+        .unwrap();
     let first = cluster.wait_for_responders("m00-0", &["mule"], 6);
 
     cluster.save_report("m02-0", "case-1", &["mule"]);
