@@ -27,3 +27,6 @@ The independent tester of the answers, a model, found these on real processes.
 A record that is overwritten in place was rejected: it still needs new blocks on a copy-on-write volume, and a format that survives a torn write.
 
 **Cost.** Undecided IDs also get 410 if a sibling is merely down or late when most aggregators reboot. After a full volume, that reboot costs 61 s of refusals. A node whose volume stalls for 20 s serves no new ID itself.
+
+The 61 s are an open bug. Its expected failure is `known_issue_a_power_failure_after_a_failed_save_of_the_record_refuses_new_ids` in the simulator, and
+`new_id_gets_a_verdict_5_s_after_a_power_failure_of_every_node` is the same trace without the failed save.

@@ -38,3 +38,4 @@ By reading, a store that is behind also returns a live report by its ID while `a
 **Tests.** `replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverified_read` was the expected failure. It now asks for the freshness that these routes use, and checks that the one for revocations is still granted.
 `running_node_without_aggregators_revokes_tokens_but_exports_only_to_the_recovery_token` runs on real processes: the refusals, a revocation, a backup from the default configuration, and the end of the refusal.
 With an executable from before the fix, it failed with status 200 for the reports, the audit log and a backup key. Three tests that read as unverified now use the recovery token, with the same assertions.
+`known_issue_replaced_node_that_still_runs_accepts_a_revoked_token_for_writes_and_status` is the expected failure for what remains.

@@ -1,6 +1,6 @@
 //! The `/v1/reports` routes.
 
-use nilhaven_api::{Allowance, ReportPage};
+use nilhaven_api::{Allowance, ReportPage, TimeRange};
 use nilhaven_http::ReportError;
 use serde_json::{Value, json};
 
@@ -257,6 +257,24 @@ async fn a_node_that_knows_only_its_own_clock_rejects_no_report_for_its_date() {
     report["confirmed_at"] = json!("2100-01-01T00:00:00Z");
     let reply = node.send_request(SAVE, &report).await;
     reply.assert_problem(503, "not_saved", None);
+}
+
+/// The node's own time is correct, and the committee's clock is 40 days behind it.
+#[tokio::test]
+#[should_panic(expected = "a valid report gets status 422")]
+async fn known_issue_a_committee_clock_that_is_behind_rejects_a_valid_report() {
+    let node = TestNode::start_member().await;
+    let now_ms = COMMITTEE_UNIX_MS as i64 + 40 * 86_400_000;
+    *node.backend.time_range.lock() = Some(TimeRange::between(now_ms, now_ms));
+    let mut report = create_report("case-1", "d-1");
+    report["confirmed_at"] = json!(jiff::Timestamp::from_millisecond(now_ms - 3_600_000).unwrap());
+    let reply = node.send_request(SAVE, &report).await;
+    assert!(
+        [201, 503].contains(&reply.status),
+        "a valid report gets status {}: {}",
+        reply.status,
+        reply.text
+    );
 }
 
 #[tokio::test]

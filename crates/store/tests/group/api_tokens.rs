@@ -497,8 +497,8 @@ async fn node_that_missed_a_revocation_accepts_no_token_from_siblings_on_older_d
     assert!(store.knows_earlier_revocations());
 }
 
-#[tokio::test]
-async fn replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverified_read() {
+/// Returns a running group whose lease of the fence has ended, and a token that its replacement has revoked.
+async fn start_replaced_group() -> (Group, TokenSecret) {
     let (replaced, replacement) = (Group::start(1).await, Group::start(1).await);
     let secret = create_token(&replaced, "operator").await;
     let store = replaced.get_store(0);
@@ -512,6 +512,13 @@ async fn replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverifie
         store.check_fence().is_err()
     })
     .await;
+    (replaced, secret)
+}
+
+#[tokio::test]
+async fn replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverified_read() {
+    let (replaced, secret) = start_replaced_group().await;
+    let store = replaced.get_store(0);
     let caller = store.find_caller(to_credential(&secret), Fenced).await;
     assert!(
         !matches!(caller, Ok(Some(_))),
@@ -521,4 +528,22 @@ async fn replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverifie
     // An outage of the aggregators looks the same, and must not prevent a revocation.
     let caller = store.find_caller(Credential::Config, Current).await;
     assert!(matches!(caller, Ok(Some(_))), "{caller:?}");
+}
+
+/// Writes and the token routes require `Current`, and the status requires `Local`.
+#[tokio::test]
+#[should_panic(expected = "the revoked token is accepted")]
+async fn known_issue_replaced_node_that_still_runs_accepts_a_revoked_token_for_writes_and_status() {
+    let (replaced, secret) = start_replaced_group().await;
+    let store = replaced.get_store(0);
+    let mut accepted_freshnesses = Vec::new();
+    for freshness in [Current, Local] {
+        if let Ok(Some(_)) = store.find_caller(to_credential(&secret), freshness).await {
+            accepted_freshnesses.push(freshness);
+        }
+    }
+    assert!(
+        accepted_freshnesses.is_empty(),
+        "the revoked token is accepted for {accepted_freshnesses:?}"
+    );
 }

@@ -247,6 +247,11 @@ impl Cluster {
         self.stop_publishing(node, fault);
     }
 
+    /// Gives the stopped member node `node` the record that it loads after a failed save of `openings.json`.
+    pub fn mark_log_record_unbounded(&mut self, node: NodeId) {
+        self.get_machine(node).log_record.mark_unbounded();
+    }
+
     /// Copies the synced decisions of a running aggregator node.
     pub fn back_up_disk(&mut self, node: NodeId) {
         self.get_machine(node).disk.take_snapshot();

@@ -244,6 +244,38 @@ fn power_failure_of_the_aggregators_makes_no_id_suspect_that_every_sibling_has_c
     get_sums(run_request(&mut cluster, unused_request));
 }
 
+/// Cuts the power of every node, and submits a new query ID 5 s after their start.
+fn assert_verdict_after_power_failure(has_failed_save: bool) {
+    let mut cluster = start_system(1);
+    decide_request(&mut cluster, QUERIER);
+    let nodes = cluster.list_nodes();
+    for &node in &nodes {
+        cluster.crash_node_unchecked(node, UnsyncedLost);
+    }
+    if has_failed_save {
+        cluster.mark_log_record_unbounded(cluster.list_member_nodes(QUERIER)[0]);
+    }
+    nodes.iter().for_each(|&node| cluster.start_node(node));
+    cluster.run_for(5 * SECOND);
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms(), 0);
+    let outcome = run_request(&mut cluster, request);
+    assert!(
+        matches!(outcome, Outcome::Verdict { .. }),
+        "a new query ID gets {outcome:?}"
+    );
+}
+
+#[test]
+fn new_id_gets_a_verdict_5_s_after_a_power_failure_of_every_node() {
+    assert_verdict_after_power_failure(false);
+}
+
+#[test]
+#[should_panic(expected = "a new query ID gets Rejected(Unavailable)")]
+fn known_issue_a_power_failure_after_a_failed_save_of_the_record_refuses_new_ids() {
+    assert_verdict_after_power_failure(true);
+}
+
 #[test]
 fn old_disks_reopen_no_id_if_every_member_has_lost_its_record() {
     let mut cluster = start_system(1);
