@@ -9,7 +9,7 @@
 | `polling_isolates_an_uncovered_member_with_cohort_size_one` panicked when its nodes were paused. | Its poller took status 200 for a verdict, but a refusal has that status too. Any lost query failed it, and the test that shares the poller. | It reads the body's `status`. |
 | `test_consoles_show_what_a_second_absence_does` saw `degraded` for 30 s, at a load average of 500. | Syncs had been slow during earlier tests, and that fault lasts for 60 s without queries. | The three tests that expect `ready` first wait until the node has no fault. |
 | Three tests of `nilhaven bench` had no checked answer, no recall or no CPU sample, at load averages of 250 to 500. | Their runs took 2 s, which one stall can fill. | They take 6 s. A machine that gives no verdict for so long still fails them. |
-| `run_with_every_fault_has_no_violations_and_its_history_checks_again` saw no cover. | It read one second of the timeline, which had three verdicts. | It requires the cover in any of six seconds, and the absence in three. That is weaker in time only; the simulator's `covering.rs` requires a cover in every verdict. |
+| `run_with_every_fault_has_no_violations_and_its_history_checks_again` saw no cover. | It read one second of the timeline, which had three verdicts. | It makes the same assertions on the same second, or on the next one with ten verdicts if that has fewer. A first change accepted a cover in any of six seconds, which was weaker. |
 | `corrected_clock_error_leaves_no_outage_and_changes_no_answer` used 53 s of a timeout of 60 s. It did not fail. | It empties the aggregators' disks, after which member nodes refuse queries for about a minute by design. | It first waits for the gateway's readiness, for 61 s more. |
 | `leader_with_a_slow_disk_stays_while_most_disks_are_slow` failed in 9 of 12 runs with pauses of 1.3 s, which the independent tester of the store, a model, injected. | A late heartbeat started an election. | The election timers are off until the handover. With such pauses, 1 of 12 runs still failed. |
 | Tests that pause a node and then expect no answer, or copy its disk; also the old disks of `nilhaven bench` | `kill` returns before SIGSTOP has stopped every thread. | `pause_node`, `Node.pause` and the Python client's `pause_nodes` wait for the stop. |

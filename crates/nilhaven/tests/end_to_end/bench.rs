@@ -85,15 +85,15 @@ fn run_with_every_fault_has_no_violations_and_its_history_checks_again() {
     assert!(summary["packets_per_query"].as_f64().unwrap() >= 2.0);
     assert_eq!(summary["timeline"].as_array().unwrap().len(), 14);
     assert!(summary["hot_queries"]["queries"].as_u64().unwrap() > 100);
-    // One member is down until second 9. On a busy machine, a single second can lack a cover.
-    let means = Vec::from_iter((2..8).map(|second| {
-        ["mean_responders", "mean_members_counted"]
-            .map(|key| summary["timeline"][second][key].as_f64().unwrap())
-    }));
-    let is_down = (means[3..].iter()).all(|&[responders, _]| responders <= 5.0);
-    assert!(is_down, "one member is down: {means:?}");
-    let is_covered = (means.iter()).any(|&[responders, counted]| counted > responders);
-    assert!(is_covered, "that member is covered: {means:?}");
+    // One member is down until second 9. A second in which the machine stalled has too few verdicts to judge.
+    let seconds = &summary["timeline"].as_array().unwrap()[5..9];
+    let figures = (seconds.iter())
+        .find(|figures| figures["verdicts"].as_u64().unwrap() >= 10)
+        .unwrap_or(&seconds[0]);
+    let [responders, members_counted] =
+        ["mean_responders", "mean_members_counted"].map(|key| figures[key].as_f64().unwrap());
+    assert!(responders <= 5.0, "one member is down");
+    assert!(members_counted > responders, "that member is covered");
 
     run_in(&directory, "bench check run.history --json checked.json");
     assert_eq!(read_json(&directory.join("checked.json")), summary);
