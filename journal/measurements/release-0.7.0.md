@@ -3,6 +3,38 @@
 Release builds alternated on virtual machines with 32 EPYC cores, with a new machine for each comparison. A cell lists the runs with three seeds, to which nothing was tuned. No run had a violation.
 The [manual](../../docs/performance.md#one-machine) quotes the latest comparisons, which come first here. The release did worse than 0.6.0 on [a disturbed host](#a-disturbed-host).
 
+## Faults and the peak
+
+Commit 9cb0661c alternated with 0.6.0 (974f3208), which ran first, with the seeds 7300 to 7302. The cores lack IFMA. A run of `faults.toml` has 1.54 million queries.
+To save time, `peak.toml` was shortened from 60 s and 20 million identifiers, to about 615,000 queries. The later fix f322d12f was not measured.
+
+```sh
+target/release/nilhaven bench --set seed=7300 --workload workloads/faults.toml --json faults.json
+target/release/nilhaven bench --set seed=7300 --workload workloads/peak.toml --set history.identifiers=1000000 --set duration_s=45 --json peak.json
+```
+
+| | `faults.toml`: 9cb0661c | 0.6.0 | `peak.toml`: 9cb0661c | 0.6.0 |
+|---|---|---|---|---|
+| verdicts | .99881, .99901, .99917 | .99826, .99892, .99933 | .99978, 1, 1 | .999998, 1, 1 |
+| lost queries | 1,833; 1,518; 1,274 | 2,690; 1,663; 1,039 | 135, 0, 0 | 1, 0, 0 |
+| of them, `quorum_unreachable` | 1,750; 1,392; 1,219 | 2,659; 1,635; 1,015 | 134, 0, 0 | 0, 0, 0 |
+| of them, `overloaded` | 0, 92, 33 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| complete | .9957, .9969, .9974 | .9523, .9814, .9838 | .9997, .9996, .9998 | .9961, .9971, .9988 |
+| recall | .9995, .9995, .9996 | .9977, .9987, .9990 | 1, 1, 1 | .9997, .9998, .9999 |
+| p50, ms | 132.4, 134.5, 132.4 | 144.9, 143.3, 142.9 | 124.5, 126.9, 126.2 | 134.7, 135.5, 133.8 |
+| late answers | 83, 48, 25 | 62, 30, 32 | 1, 0, 0 | 1, 0, 0 |
+| of them, at a running node | 69, 30, 3 | 49, 9, 9 | 1, 0, 0 | 1, 0, 0 |
+| CPU, µs | 1421, 1395, 1378 | 1187, 1088, 1113 | 1197, 1201, 1191 | 974, 940, 926 |
+| p99 of a report's acknowledgement, ms | 1348, 1334, 1323 | 1338, 1313, 1322 | 1325, 1313, 1307 | 1314, 1296, 1320 |
+| unacknowledged reports | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| stolen cores | 0.02, 0.02, 0.01 | 0.09, 0.01, 0.01 | 0.01, 0.01, 0.01 | 0.02, 0.01, 0.01 |
+
+**Under faults, both builds lose about 0.1% of the queries, ten times the target.** The ranges overlap, and the [earlier comparison](faults-against-0.6.0.md), in which the new code lost more, did not repeat.
+More verdicts are complete in every pair, at 20 to 29% more CPU time. One run of `peak.toml` lost 135 queries in four separate seconds without stolen time, which 0.6.0 did not; the cause is unknown.
+
+Single seconds without stolen time still hold much of the new build's losses under faults: 769 and 754 queries in seconds 57 and 87 of the first run, 626 in second 35 of the second, and 1,001 in second 87 of the third.
+Seconds 57 and 87 follow the end of an aggregator's pause and an aggregator's kill by about 2 s, and neither is among the ten worst seconds of any run of 0.6.0. That release lost 955 queries in second 26 of its second run, also without stolen time. These were not investigated.
+
 ## Rates and lost CPU time
 
 Commit aa747400 alternated with 0.6.0 (974f3208), which ran first, with the seeds 7200 to 7202. The cores lack IFMA.
