@@ -123,6 +123,10 @@ Three testers began on bc19d352, and others tried each group of fixes. The load 
 **What it showed.** A known issue hid a wider bug, because nobody had tried its trigger with three nodes. A lead that had only been read, the loss between handovers, was a real second answer.
 Refusing whenever a backup of 0.6.0 is ambiguous was wrong: the common case then left retracted reports flagging, so the refusal was narrowed, and the rare overwrite is a known issue again.
 
+**The upgrade of a running consortium.** The third tester's script upgraded the real executable of 0.6.0 to f322d12f by the changelog: after a plain stop, with lagging replicas and kills, and after a reboot with missing nodes.
+It compares reports, suspensions, outcomes, tokens, audit entries and stored answers on every replica, and then restores the backups of 0.6.0. Seven of its 120,334 checks failed, all after those restores, and all on one report:
+a backup of 0.6.0 [suspends a reinstated report again](../bugs/upgrade-suspends-reinstated-report.md), which the upgrade itself no longer does. That is a known issue.
+
 Leads that nobody has explained:
 
 - `stalled_log_reader_stops_nodes` once gave none of 15 verdicts at a load average of 550, and then held five times.
