@@ -1,16 +1,16 @@
 # The reproductions on release 0.7.0
 
 An independent tester, a model that wrote none of the fixes, ran all 259 reproduction scripts on the release build of f322d12f. Each starts its own cluster of unchanged programs.
-Of them, 142 showed bugs of 0.6.0, and 117 are from earlier releases. Up to 30 ran at once on 24 shared cores, at a load average of 110 to 440.
+Of them, 142 showed bugs of 0.6.0, and 117 are from earlier releases. Up to 30 ran at once on 24 shared cores, at a load average of 65 to 440.
 
 | scripts | count | held unchanged | of those, in a second run too | held adapted | did not hold |
 |---|---|---|---|---|---|
 | lost data | 37 | 35 | 35 | 2 | 0 |
 | wrong answers | 32 | 31 | 31 | 1 | 0 |
-| crashes, hangs and lasting outages | 32 | 29 | 28 | 1 | 2 |
+| crashes, hangs and lasting outages | 32 | 29 | 29 | 1 | 2 |
 | access, audit and privacy | 34 | 32 | 32 | 1 | 1 |
 | other broken promises | 7 | 5 | 5 | 2 | 0 |
-| **bugs of 0.6.0** | **142** | **132** | **131** | **7** | **3** |
+| **bugs of 0.6.0** | **142** | **132** | **132** | **7** | **3** |
 | earlier releases | 117 | 110, of which 2 only in a rerun | not run | 4 | 3 |
 
 Some bugs are races, so one or two passes prove little. There was no time for a third run.
@@ -19,7 +19,7 @@ Some bugs are races, so one or two passes prove little. There was no time for a 
 
 | script | reason |
 |---|---|
-| `compaction_during_import_stalls_store` | **It held in one of four runs with a result.** In the others a node was not ready for 11, 4.6 and 3.4 s, against a limit of 2 s, and a few saves got 503. The last of those had reserved cores but a busy disk. The control held under similar load, with 1.6 s. Two more runs were cut off after 100 s; the one that held took 215 s. No run gave a wrong complete verdict. So [the fix](../bugs/compaction-never-catches-up.md) does not keep every node ready on an overloaded machine, and the cause was not isolated. |
+| `compaction_during_import_stalls_store` | **It held in two of five runs with a result,** once with no unready moment, at a load average below 100. In the other three, at about 300 or more, a node was not ready for 11, 4.6 and 3.4 s, against a limit of 2 s, and a few saves got 503. The last of those had reserved cores but a busy disk. The control held under similar load, with 1.6 s. Two more runs were cut off after 100 s; those that held took 58 and 215 s. No run gave a wrong complete verdict. So [the fix](../bugs/compaction-never-catches-up.md) does not keep every node ready on an overloaded machine, and the cause was not isolated. |
 | `lost_volumes_reject_named_tokens` | [Known issue](../bugs/lost-volumes-reject-named-tokens.md), in both runs. The named token gets no verdict; the follower now keeps running. |
 | `amendment_keeps_erased_phone_testable` | [Known issue](../bugs/checksum-of-erased-identifier.md), in both runs. |
 | `known_33_missing_member_exposes_cohort`, `known_34_join_isolates_member`, `known_35_holder_attributes_expiry` | [Known issues](../../docs/known-issues.md) of privacy from earlier releases, twice each. The last two needed the adapted consent and parser below. |
@@ -44,5 +44,5 @@ Each of these failed unchanged. The first seven held in three of three runs once
 ## Failures that did not repeat
 
 - `read_error_counts_reports_twice` and `refusal_burst_aborts_coordinator` failed in their set-up at a load average of about 400, and held in one rerun each.
-- In the second run, `slightly_slow_uplink_fails_siblings` found the machine too busy for its set-up, and was not rerun.
+- In the second run, `slightly_slow_uplink_fails_siblings` found the machine too busy for its set-up, and held in a rerun.
 - Also in that run, one job's ports were in use by an unidentified process, so 73 scripts failed at their start. Two of them are outdated, and the other 71 held on free ports.
