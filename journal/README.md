@@ -23,4 +23,4 @@ code as it was when the entry was written; the [manual](../docs/README.md) descr
 | features | [disputes](design/disputes.md), [outcomes](design/outcomes.md), [flag details](design/flag-details.md), [staged members](design/staged-membership.md), [following backups](design/following-backups.md) |
 | network | [transport](design/transport.md), [HTTP server](design/http-server.md), [congestion control](design/congestion-control.md) |
 | speed | [where the time goes](measurements/where-the-time-goes.md), [release 0.7.0](measurements/release-0.7.0.md), [release 0.6.0](measurements/release-0.6.0.md), [CPU time by layer](measurements/cpu-time-by-layer.md), [baseline](measurements/baseline.md), [peers](measurements/peers.md), [separate machines](measurements/scale-runs.md), [what limits the rate](measurements/limits-on-separate-machines.md), [load amplification](design/load-amplification.md), [two billion reports](measurements/two-billion-reports.md), [failures](measurements/failures-on-separate-machines.md), [release 0.6.0](measurements/release-0.6.0-on-separate-machines.md), [rejected prototypes](measurements/rejected-prototypes.md) |
-| testing | [simulator](design/simulator.md), [load generator](design/load-generator.md), [history checker](design/history-checker.md), [promise check](measurements/promise-check.md), [check of 0.6.0](measurements/independent-check-of-0.6.0.md), [checks of 0.7.0](measurements/checks-of-the-fixes-after-0.6.0.md), [mutation check](measurements/mutation-check-of-0.7.0.md), [review of the open bugs](measurements/review-of-open-bugs-in-0.7.0.md), [leads without a reproduction](bugs/open-finds.md) |
+| testing | [simulator](design/simulator.md), [load generator](design/load-generator.md), [history checker](design/history-checker.md), [promise check](measurements/promise-check.md), [check of 0.6.0](measurements/independent-check-of-0.6.0.md), [checks of the fixes since](measurements/checks-of-the-fixes-after-0.6.0.md), [check of 0.7.0](measurements/independent-check-of-0.7.0.md), [reproductions](measurements/reproductions-on-0.7.0.md), [mutation check](measurements/mutation-check-of-0.7.0.md), [review of the open bugs](measurements/review-of-open-bugs-in-0.7.0.md), [leads without a reproduction](bugs/open-finds.md) |

@@ -13,6 +13,8 @@ With only that, one of three runs of the tester's script had a node that was not
 while the copy has unflushed tables, and a sync blocks the mirrored writes. So a batch now first waits for that backlog without the lock, for up to 1 s, and the copy is synced every 16 batches.
 Three further runs had no such moment, but at a load average of 50 to 90. No test shows this second change.
 
+**What remains.** On the [release's code](../measurements/reproductions-on-0.7.0.md), three runs at a load average of about 300 had a node that was not ready for 3.4 to 11 s. The cause was not isolated, and no test shows it.
+
 **Cost.** Writes are doubled from the end of the ingestion until the switch. The file takes three bytes more than each written key.
 
 **Test.** `rewrite_copies_bounded_batches_and_ends_although_writers_are_faster`.
