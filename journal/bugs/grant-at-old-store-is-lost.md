@@ -13,3 +13,5 @@ By reading, the same holds for old disks that reach no aggregator, and for the o
 
 **Left to try.** Treat such a grant like a withdrawal: it takes effect, so that the restore can proceed, but the response says that it is provisional.
 To keep the audit entries too, a node would append those of the replaced history to the real log before it quarantines its directory. Refusing the grant would block a restore that needs an approval.
+
+**Test.** `known_issue_grant_at_a_store_that_is_behind_is_lost_when_the_real_disk_returns` is the expected failure. A fix that makes the grant provisional replaces it with a test of that response.

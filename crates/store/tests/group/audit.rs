@@ -271,3 +271,27 @@ async fn known_issue_old_disks_lack_the_entry_of_a_read_and_are_not_behind() {
         "a current store lacks the entry"
     );
 }
+
+/// See journal/bugs/grant-at-old-store-is-lost.md.
+#[tokio::test]
+#[should_panic(expected = "the acknowledged grant is lost")]
+async fn known_issue_grant_at_a_store_that_is_behind_is_lost_when_the_real_disk_returns() {
+    let mut member = Member::start(1).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let store = member.group.get_store(0);
+    record_event(store, AuditAction::Approve).await.unwrap();
+    let outcome = set_approval(store, ApprovalAction::Export, FUTURE_S).await;
+    assert_eq!(outcome.unwrap(), ApprovalOutcome::Applied);
+
+    member.return_real_disk(0);
+    member.group.wait_until_ready().await;
+    let store = member.group.get_store(0);
+    let approval_count = list_approved_actions(store).await.len();
+    let entry_count = list_entries(store).await.len();
+    assert_eq!(
+        (approval_count, entry_count),
+        (1, 1),
+        "the acknowledged grant is lost"
+    );
+}
