@@ -21,3 +21,6 @@ A wrapper paused all, half or a fifth of a suite's nodes for 150 to 300 ms, abou
 The reproductions passed three such runs, and 241 of the 242 end-to-end tests one. Every property test passed 9 to 200 runs with new seeds.
 
 **Open.** At a load average of about 300, `key_holder_that_alters_or_withholds_words_isolates_nobody_in_its_own_queries` once got no complete verdict in 60 s. Its last step needs two unconfirmed answers in time from a holder in the test process, which starvation may have prevented. The logs were lost, and 20 runs with pauses of up to 4 s passed.
+
+**What remains.** Two tests of `nilhaven bench` failed again at a load average of about 400 on 32 cores, with a recall of 0. They run for a fixed time, and need a flagged identifier in at least one verdict.
+They passed in the full runs at lower loads. To wait for that condition, `bench` would need a run that ends after a number of verdicts.

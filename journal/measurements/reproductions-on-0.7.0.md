@@ -13,7 +13,7 @@ Of them, 142 showed bugs of 0.6.0, and 117 are from earlier releases. Up to 30 r
 | **bugs of 0.6.0** | **142** | **132** | **132** | **7** | **3** |
 | earlier releases | 117 | 110, of which 2 only in a rerun | not run | 4 | 3 |
 
-Some bugs are races, so one or two passes prove little. There was no time for a third run.
+Some bugs are races, so one or two passes prove little. The maintainer, a model, then made a third run of the 142 on a quieter machine. It had 133 unchanged passes: the same 132, and the compaction script with no unready moment.
 
 ## Those that did not hold
 
