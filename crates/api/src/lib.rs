@@ -33,6 +33,7 @@ mod statistics;
 mod status;
 mod time_range;
 mod token;
+mod variant;
 mod write_order;
 
 pub use admin::{
@@ -108,6 +109,7 @@ pub use token::{
     ScopeSet, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenList, TokenName,
     TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };
+pub use variant::{Variant, VariantReceipt};
 pub use write_order::{ReportDifference, ReportWrite, ReportWrites};
 
 /// Deserializes an optional request field, for which `null` equals an omitted field.

@@ -84,6 +84,14 @@ pub trait NodeBackend: Send + Sync + 'static {
     fn set_injection(&self, _injection: Injection) -> Result<(), InjectionDisabled> {
         Err(InjectionDisabled)
     }
+
+    /// Replaces the variant of a test cluster's node.
+    fn set_variant(
+        &self,
+        _variant: &nilhaven_api::Variant,
+    ) -> Result<nilhaven_api::VariantReceipt, VariantError> {
+        Err(VariantError::Disabled)
+    }
 }
 
 /// A member node.
@@ -681,3 +689,14 @@ pub enum ManifestError {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("the node's configuration has no [injection] table")]
 pub struct InjectionDisabled;
+
+/// Why a node keeps its variant.
+#[derive(Debug, thiserror::Error)]
+pub enum VariantError {
+    /// The node accepts none.
+    #[error("only a node of a test cluster, in a build with the `testing` feature, has variants")]
+    Disabled,
+    /// A key is unknown or cannot change, or its value is out of range.
+    #[error("{0}")]
+    Invalid(String),
+}

@@ -50,6 +50,13 @@ pub struct TuningError {
 }
 
 impl Tuning {
+    /// The keys that a running node takes from a variant of the benchmark.
+    pub const CHANGEABLE_KEYS: &[&str] = &[
+        "batch_interval_ms",
+        "min_rotation_rate",
+        "max_forwarding_rate",
+    ];
+
     /// Checks every value's range.
     pub fn validate(&self) -> Result<(), TuningError> {
         let query_limit = self.coordinator_query_limit;

@@ -149,6 +149,13 @@ impl DelaySampler {
         })
     }
 
+    /// Replaces the parameters, and continues the sequence of random numbers. Fails if `injection` is invalid.
+    pub fn set_parameters(&mut self, injection: ScoringInjection) -> Result<(), ScorerConfigError> {
+        let sampler = Self::new(injection)?;
+        (self.injection, self.distribution) = (sampler.injection, sampler.distribution);
+        Ok(())
+    }
+
     /// Returns the remainder of any stall plus one log-normal delay.
     pub fn sample_delay(&self) -> Duration {
         let ratio = self

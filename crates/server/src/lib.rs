@@ -28,6 +28,7 @@ mod standby;
 mod step_load;
 mod step_timer;
 mod thread_pools;
+mod variant;
 mod wake_pacing;
 
 pub use data_owner::claim_data_directory;

@@ -32,6 +32,14 @@ pub enum BenchError {
     /// A member's scorer is one whose levels the checker cannot recompute.
     #[error("the history checker needs built-in scorers")]
     Scorer(#[from] nilhaven_scoring::ScorerConfigError),
+    /// A node refuses a variant.
+    #[error("a node refuses variant {name:?}: {cause}")]
+    Variant {
+        /// The variant's name.
+        name: String,
+        /// The node's response.
+        cause: String,
+    },
     /// A file operation failed.
     #[error("cannot {operation} {path}")]
     File {

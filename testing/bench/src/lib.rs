@@ -23,9 +23,10 @@ mod rate_search;
 mod record;
 mod remote;
 mod summary;
+mod variants;
 pub mod workload;
 
-pub use checker::{Findings, Rules, ViolationKind, check_history};
+pub use checker::{Findings, RecallCounts, Rules, ViolationKind, check_history};
 pub use client::HttpVersion;
 pub use clock::{QueryIds, RunClock};
 pub use decisions::{Proposal, Value};
@@ -46,6 +47,7 @@ pub use record::{
 };
 pub use remote::RemoteRun;
 pub use summary::{Measurements, Summary, TimelineEntry};
+pub use variants::{PeriodFigures, VariantFigures};
 
 /// The currency of every synthetic amount.
 const SYNTHETIC_CURRENCY: &str = "EUR";

@@ -112,7 +112,7 @@ pub(crate) fn list_sample_times(measured: Interval) -> Vec<u64> {
 
 /// Polls the nodes of a deployment.
 pub struct Monitor {
-    nodes: Vec<(Target, NodeClient)>,
+    pub(crate) nodes: Vec<(Target, NodeClient)>,
 }
 
 impl Monitor {

@@ -3,7 +3,7 @@
 use nilhaven_api::{RefusalCause, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::workload::{Arrival, IdentifierKey, Traffic};
+use crate::workload::{Arrival, IdentifierKey, Interval, Traffic};
 
 /// The promised limit on a query's round trip.
 pub const DEADLINE_US: u32 = 200_000;
@@ -215,6 +215,18 @@ pub struct LoadRecord {
 }
 
 impl LoadRecord {
+    /// Returns the first responses to the queries that were scheduled in `interval`, without probes.
+    pub(crate) fn iter_measured_queries(
+        &self,
+        interval: Interval,
+    ) -> impl Iterator<Item = &QueryRecord> {
+        self.queries.iter().filter(move |record| {
+            record.is_first
+                && record.arrival.stream != PROBE_STREAM
+                && interval.contains(record.arrival.time_us)
+        })
+    }
+
     /// Adds the output of another generator of the same run.
     pub fn merge(&mut self, mut other: Self) {
         self.queries.append(&mut other.queries);

@@ -115,6 +115,7 @@ impl RemoteRun {
         let mut shards = self.accept_shards(listener, shard_count, origin)?;
         let (runtime, monitor) = (create_runtime()?, Monitor::new(&self.deployment)?);
         runtime.block_on(monitor.wait_until_covered(READY_TIMEOUT));
+        runtime.block_on(monitor.check_variants(&self.workload))?;
 
         let (clock, query_ids) = RunClock::start_after(START_DELAY);
         let start = Start {
@@ -143,8 +144,8 @@ impl RemoteRun {
         };
         let collector = DecisionCollector::new(&self.deployment.aggregators, query_ids)?;
         runtime.block_on(async {
-            let (load, nodes) = tokio::select! {
-                results = async { tokio::join!(tokio::task::spawn_blocking(receive_records), monitor.record_run(clock, measured)) } => results,
+            let (load, nodes, ()) = tokio::select! {
+                results = async { tokio::join!(tokio::task::spawn_blocking(receive_records), monitor.record_run(clock, measured), monitor.alternate_variants(&self.workload, clock)) } => results,
                 never = collector.collect_continuously(clock, get_collection_lag_us(&self.workload)) => match never {},
             };
             let load = load.expect("receiving records does not panic")?;

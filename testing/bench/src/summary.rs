@@ -10,6 +10,7 @@ use crate::latency::{FigureCalculator, QueryFigures, compute_percentiles_ms, div
 use crate::minutes::{MinuteEntry, list_minutes};
 use crate::monitor::{SAMPLE_INTERVAL_US, list_sample_times};
 use crate::record::{PROBE_STREAM, QueryRecord};
+use crate::variants::{VariantFigures, compare_variants};
 use crate::workload::{StreamKind, Traffic, Workload};
 use crate::{
     Findings, LoadRecord, MachineFigures, MachineSample, NodeRecord, ResourceSample, RoleSample,
@@ -274,6 +275,8 @@ pub struct Summary {
     /// The figures.
     #[serde(flatten)]
     pub measurements: Measurements,
+    /// The figures of each variant.
+    pub variants: Vec<VariantFigures>,
     /// The workload, with all overrides applied.
     pub workload: Workload,
 }
@@ -287,12 +290,13 @@ impl Summary {
     ) -> Self {
         Self {
             summary_version: SUMMARY_VERSION,
+            variants: compare_variants(traffic, load, nodes, &findings),
             violations: findings.count_violations(),
             violations_by_kind: findings.violation_counts,
             violation_examples: findings.examples,
             checked_answers: findings.checked_answers,
             unconfirmed_answers: findings.unconfirmed_answers,
-            recall: divide(findings.recalled_identifiers, findings.flagged_identifiers),
+            recall: findings.recall.compute_recall(),
             report_visibility_max_ms: findings.max_visibility_us as f64 / 1e3,
             filler_identifiers: traffic.history.get_filler_counts().iter().sum(),
             node_failures: nodes.failures.clone(),

@@ -165,3 +165,33 @@ fn invalid_matrix_is_rejected_with_the_site_name() {
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
+
+#[test]
+fn variants_take_turns_and_queries_around_a_change_count_for_none() {
+    let mut overrides = vec![
+        "warmup_s=2",
+        "duration_s=13.1",
+        "variants.old={}",
+        "variants.new.switches.depth=2",
+    ];
+    let workload = load_named("steady.toml", &overrides).unwrap();
+    assert_eq!(workload.variants["new"].switches["depth"], 2.0);
+    let names: Vec<&str> = workload
+        .iter_variant_periods()
+        .map(|period| period.name)
+        .collect();
+    assert_eq!(names, ["new", "old", "new"]);
+    let times_ms = [1_999, 2_999, 3_000, 5_799, 5_800, 7_000, 13_799, 15_000];
+    assert_eq!(
+        times_ms.map(|time_ms| workload.find_variant_period(time_ms * 1000)),
+        [None, None, Some(0), Some(0), None, Some(1), Some(2), None]
+    );
+    overrides.push("duration_s=5");
+    let error = load_named("steady.toml", &overrides)
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.ends_with("before a period of variant \"old\""),
+        "{error}"
+    );
+}

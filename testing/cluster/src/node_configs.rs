@@ -55,10 +55,10 @@ pub(crate) fn write_node_config(
     api_token: ApiToken,
 ) -> Result<(), ClusterError> {
     let path = node_directory.join(CONFIG_FILE_NAME);
-    let local_cluster = spec.hosts.is_none();
+    let is_loopback = spec.hosts.is_none();
     let data_directory = get_data_directory(spec, node);
     // Elsewhere this setting requires a tmpfs, so the launcher passes the directory instead.
-    let runtime_dir = local_cluster.then(|| RUNTIME_DIRECTORY_NAME.into());
+    let runtime_dir = is_loopback.then(|| RUNTIME_DIRECTORY_NAME.into());
     let http = HttpSection {
         listen: node.http_listen,
         api_token,
@@ -66,7 +66,7 @@ pub(crate) fn write_node_config(
         oidc: None,
         require_approval: None,
         idle_timeout_s: None,
-        tls: (!local_cluster).then(|| TlsFiles {
+        tls: (!is_loopback).then(|| TlsFiles {
             certificate: HTTP_IDENTITY_PATH.into(),
             private_key: HTTP_IDENTITY_PATH.into(),
             client_ca: None,
@@ -74,7 +74,7 @@ pub(crate) fn write_node_config(
         }),
     };
     let build_injection = |scoring: Option<ScoringInjection>| {
-        (local_cluster || scoring.is_some()).then(|| InjectionSection {
+        (is_loopback || scoring.is_some()).then(|| InjectionSection {
             capture_file: spec.capture_frames.then(|| CAPTURE_FILE_NAME.into()),
             link_delays: spec.link_delays.clone(),
             clock_offset_ms: None,
@@ -103,7 +103,7 @@ pub(crate) fn write_node_config(
                 });
             let injection = build_injection(scoring);
             MemberConfig {
-                local_cluster: injection.is_some(),
+                local_cluster: true,
                 allow_background_queries: true,
                 scorer: spec.get_scorer(member.0.into()),
                 injection,
@@ -117,7 +117,7 @@ pub(crate) fn write_node_config(
             aggregator,
             committee,
         } => AggregatorConfig {
-            local_cluster,
+            local_cluster: true,
             injection: build_injection(None),
             runtime_dir,
             tuning: spec.tuning.clone(),

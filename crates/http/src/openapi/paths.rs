@@ -357,6 +357,11 @@ fn build_node_paths() -> Value {
     .with_body("Injection")
     .with_json(200, "The faults now in effect.", "Injection")
     .with_problems(&[NotFound]);
+    let variant = Operation::new("setVariant", "Replace a test cluster node's variant")
+        .with_scope(Scope::Admin)
+        .with_body("Variant")
+        .with_json(200, "The variant is in effect.", "VariantReceipt")
+        .with_problems(&[NotFound]);
     let health = Operation::new_public("getHealth", "Check that the process runs")
         .with_text("It runs.", "text/plain");
     let readiness = Operation::new_public("getReadiness", "Check that the node can serve")
@@ -386,6 +391,7 @@ fn build_node_paths() -> Value {
         "/v1/manifest": {"get": get_manifest.build(), "put": submit_manifest.build()},
         "/v1/attestation": {"put": attestation.build()},
         "/v1/injection": {"put": injection.build()},
+        "/v1/variant": {"put": variant.build()},
         "/healthz": describe_health_route(health),
         "/readyz/queries": describe_health_route(query_readiness),
         "/readyz": describe_health_route(readiness),

@@ -510,6 +510,16 @@ fn build_admin_schemas() -> Value {
                 "memory_rollback": allow_null(flag.clone()),
             },
         },
+        "Variant": {
+            "type": "object",
+            "additionalProperties": false,
+            "properties": {
+                "switches": {"type": ["object", "null"], "additionalProperties": {"type": "number"}},
+                "tuning": {"type": ["object", "null"], "description": "Overrides keys of `[tuning]`."},
+                "scoring": {"type": ["object", "null"], "description": "Overrides keys of `[injection.scoring]`."},
+            },
+        },
+        "VariantReceipt": describe_object(json!({"read_switches": {"type": "array", "items": {"type": "string"}}}), &[]),
         "DecisionRecord": describe_object(decision, &[]),
     })
 }

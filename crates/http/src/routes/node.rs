@@ -13,7 +13,7 @@ use super::{AUDIT_TARGET, Request, assets, reject_method};
 use crate::exposition::render_metrics;
 use crate::json::parse_json;
 use crate::response::{JSON, Rejection, Response, create_json_response, create_response};
-use crate::{ManifestError, NodeBackend, ServerOptions, process};
+use crate::{ManifestError, NodeBackend, ServerOptions, VariantError, process};
 
 const TEXT: HeaderValue = HeaderValue::from_static("text/plain; charset=utf-8");
 const PROMETHEUS_TEXT: HeaderValue =
@@ -79,12 +79,16 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 let (_, body) = authorizer.guard_body(request, Access::Operation).await?;
                 self.set_injection(body).await
             }
+            (&Method::PUT, "/v1/variant") => {
+                let (_, body) = authorizer.guard_body(request, Access::Operation).await?;
+                self.set_variant(body).await
+            }
             (_, "/healthz" | "/readyz" | "/readyz/queries") => {
                 Ok(reject_method("GET, HEAD, OPTIONS"))
             }
             (_, "/metrics" | "/v1/status") => Ok(reject_method("GET, HEAD")),
             (_, "/v1/manifest") => Ok(reject_method("GET, HEAD, PUT")),
-            (_, "/v1/attestation" | "/v1/injection") => Ok(reject_method("PUT")),
+            (_, "/v1/attestation" | "/v1/injection" | "/v1/variant") => Ok(reject_method("PUT")),
             (method, path) => {
                 match assets::create_asset_response(path, self.role, authorizer.oidc.as_deref()) {
                     Some(response) if method == Method::GET => Ok(response),
@@ -150,6 +154,18 @@ impl<B: NodeBackend> NodeRoutes<B> {
             .set_injection(injection.clone())
             .map_err(|error| Rejection::new(ProblemCode::NotFound, error.to_string()))?;
         Ok(create_json_response(&injection))
+    }
+
+    async fn set_variant(&self, body: GuardedBody<'_, B>) -> Result<Response, Rejection> {
+        let variant = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+        let receipt = self.backend.set_variant(&variant).map_err(|error| {
+            let code = match error {
+                VariantError::Disabled => ProblemCode::NotFound,
+                VariantError::Invalid(_) => ProblemCode::InvalidRequest,
+            };
+            Rejection::new(code, error.to_string())
+        })?;
+        Ok(create_json_response(&receipt))
     }
 }
 

@@ -135,6 +135,39 @@ fn reused_directory_starts_from_the_same_history_and_runs_several_rates() {
 }
 
 #[test]
+fn variants_alternate_at_all_nodes_and_an_invalid_one_is_refused_before_the_run() {
+    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+    let bench = "bench --workload WORKLOAD --dir bench --set events=[] --set duration_s=12 \
+        --set variant_period_s=3 --set variants.plain={}";
+    run_in(
+        &directory,
+        &format!(
+            "{bench} --set variants.stalled.scoring={{median_ms=900,sigma=0}} --json run.json --history run.history"
+        ),
+    );
+    let summary = read_json(&directory.join("run.json"));
+    let [plain, stalled] = [0, 1].map(|index| &summary["variants"][index]);
+    assert_eq!([&plain["name"], &stalled["name"]], ["plain", "stalled"]);
+    assert_eq!(stalled["periods"][1]["time_s"], 9.0);
+    let get_fraction = |figures: &Value| figures["verdict_fraction"].as_f64().unwrap();
+    assert!(
+        get_fraction(stalled) < get_fraction(plain),
+        "{stalled} {plain}"
+    );
+    run_in(&directory, "bench check run.history --json checked.json");
+    assert_eq!(read_json(&directory.join("checked.json")), summary);
+
+    let arguments = format!("{bench} --set variants.wrong.tuning.batch_interval_ms=51");
+    let output = build_in(&directory, &arguments).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(
+        message.contains("variant \"wrong\"") && message.contains("0 to 50"),
+        "{message}"
+    );
+}
+
+#[test]
 fn gateway_workload_sends_every_query_to_one_node() {
     let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
     let overrides = "--set gateway.cpus=1 --set gateway.worker_threads=2";

@@ -111,6 +111,16 @@ impl Pacing {
         }
     }
 
+    /// Replaces the configured values, and keeps the measured ones.
+    pub fn set_tuning(&mut self, tuning: &Tuning) {
+        *self = Self {
+            path: self.path,
+            slot_length: self.slot_length,
+            waits: self.waits,
+            ..Self::new(tuning)
+        };
+    }
+
     /// Takes the waits of one step.
     pub fn observe_waits(&mut self, waits: ThreadWaits) {
         self.waits.input = (7 * self.waits.input + waits.input.min(2 * MIN_MARGIN)) / 8;

@@ -288,6 +288,16 @@ impl NodeBackend for Node {
         Ok(())
     }
 
+    fn set_variant(
+        &self,
+        variant: &nilhaven_api::Variant,
+    ) -> Result<nilhaven_api::VariantReceipt, nilhaven_http::VariantError> {
+        self.variant_base.apply_variant(variant, |tuning| {
+            self.driver.update_node(|state| state.set_tuning(tuning));
+            Ok(())
+        })
+    }
+
     fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {
         self.driver.network.set_injection(&injection)?;
         let delay_ms = injection.sync_delay_ms.unwrap_or_default();

@@ -38,6 +38,7 @@ const MISMATCH_LOG_INTERVAL: Micros = 10 * SECOND;
 
 /// A running aggregator node.
 pub struct Node {
+    pub variant_base: crate::variant::VariantBase,
     pub position: Position,
     pub driver: Arc<Driver<AggregatorNode<DiskStore>>>,
     pub manifests: Arc<Manifests<AggregatorSecrets>>,
@@ -136,6 +137,7 @@ impl Node {
             crate::disputes::create_relay_handler(config.committee, &manifests),
         )?;
         let node = Arc::new(Self {
+            variant_base: crate::variant::VariantBase::new(config.local_cluster, tuning),
             position,
             driver: Driver::new(state, network),
             manifests,

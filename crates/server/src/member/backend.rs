@@ -246,6 +246,17 @@ impl NodeBackend for Node {
         self.store.attest_disk(incarnation)
     }
 
+    fn set_variant(
+        &self,
+        variant: &nilhaven_api::Variant,
+    ) -> Result<nilhaven_api::VariantReceipt, nilhaven_http::VariantError> {
+        self.variant_base.apply_variant(variant, |tuning| {
+            self.responder.apply_variant(variant)?;
+            self.driver.update_node(|state| state.set_tuning(tuning));
+            Ok(())
+        })
+    }
+
     fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {
         self.driver.network.set_injection(&injection)?;
         let delay = u64::from(injection.scoring_delay_ms) * MILLISECOND;

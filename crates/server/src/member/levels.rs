@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use nilhaven_crypto::Token;
+use nilhaven_http::VariantError;
 use nilhaven_protocol::member::LevelSource;
 use nilhaven_protocol::time::{MILLISECOND, Micros};
-use nilhaven_scoring::DelaySampler;
+use nilhaven_scoring::{DelaySampler, ScorerConfigError, ScoringInjection};
 use nilhaven_store::Store;
+use parking_lot::Mutex;
 
 use crate::clock::read_monotonic;
 
@@ -16,17 +18,44 @@ use crate::clock::read_monotonic;
 const READINESS_CACHE_TIME: Micros = 50 * MILLISECOND;
 
 /// What the node changes while the responder runs.
-#[derive(Default)]
 pub struct ResponderControls {
     /// The injected delay of every reply, beyond the sampled one.
     pub extra_delay: AtomicU64,
     /// Until when the store counts as ready without being asked.
     ready_until: AtomicU64,
+    configured_delays: Option<ScoringInjection>,
+    delay_sampler: Mutex<Option<DelaySampler>>,
+}
+
+impl ResponderControls {
+    pub fn new(configured_delays: Option<ScoringInjection>) -> Result<Self, ScorerConfigError> {
+        let delay_sampler = configured_delays.clone().map(DelaySampler::new);
+        Ok(Self {
+            extra_delay: AtomicU64::default(),
+            ready_until: AtomicU64::default(),
+            delay_sampler: Mutex::new(delay_sampler.transpose()?),
+            configured_delays,
+        })
+    }
+
+    /// Makes the sampled delays those of the configuration, with the overrides of `variant`.
+    pub fn apply_variant(&self, variant: &nilhaven_api::Variant) -> Result<(), VariantError> {
+        match (&self.configured_delays, &mut *self.delay_sampler.lock()) {
+            (Some(delays), Some(sampler)) => {
+                let delays = crate::variant::override_keys("scoring", delays, &variant.scoring)?;
+                (sampler.set_parameters(delays))
+                    .map_err(|error| VariantError::Invalid(error.to_string()))
+            }
+            _ if variant.scoring.is_empty() => Ok(()),
+            _ => Err(VariantError::Invalid(
+                "scoring: the node's configuration has no [injection.scoring] table".to_owned(),
+            )),
+        }
+    }
 }
 
 pub struct StoredLevels {
     pub store: Store,
-    pub delay_sampler: Option<DelaySampler>,
     pub controls: Arc<ResponderControls>,
     pub faults: Arc<super::faults::MemberFaults>,
 }
@@ -61,7 +90,7 @@ impl LevelSource for StoredLevels {
     }
 
     fn sample_reply_delay(&mut self, now: Micros) -> Micros {
-        let sampled = self.delay_sampler.as_ref().map(DelaySampler::sample_delay);
+        let sampled = (self.controls.delay_sampler.lock().as_ref()).map(DelaySampler::sample_delay);
         let delay = sampled.unwrap_or_default().as_micros() as Micros
             + self.controls.extra_delay.load(Relaxed);
         // The reply is complete, and `now` is when its batch was read.

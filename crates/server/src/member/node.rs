@@ -13,7 +13,6 @@ use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::timing::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_publishing::timing::QUORUM_TIMEOUT;
-use nilhaven_scoring::DelaySampler;
 use nilhaven_store::{HistorySettings, Store, StoreConfig, StoreOptions, TraceRequest};
 use nilhaven_transport::Trust;
 use parking_lot::Mutex;
@@ -44,6 +43,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running member node.
 pub struct Node {
+    pub variant_base: crate::variant::VariantBase,
     pub log_record_change: Arc<tokio::sync::Notify>,
     /// The member's name and the node's number, such as `m00-1`.
     pub name: String,
@@ -97,7 +97,7 @@ impl Node {
             .injection
             .as_ref()
             .and_then(|injection| injection.scoring.clone());
-        let delay_sampler = scoring_injection.map(DelaySampler::new).transpose()?;
+        let responder = Arc::new(ResponderControls::new(scoring_injection)?);
         let options = StoreOptions {
             token_timeout_ms: (config.store.token_timeout_s)
                 .map(|seconds| u64::from(seconds) * 1000),
@@ -148,11 +148,9 @@ impl Node {
                 .map(|(node, address)| (NodeId::Member { member, node }, address))
                 .collect(),
         );
-        let responder = Arc::<ResponderControls>::default();
         let faults = Arc::<MemberFaults>::default();
         let levels = Box::new(StoredLevels {
             store: store.clone(),
-            delay_sampler,
             controls: Arc::clone(&responder),
             faults: Arc::clone(&faults),
         });
@@ -179,6 +177,7 @@ impl Node {
         queries.state_copy.copy_state(&state, read_clocks());
         let driver = Driver::new(state, network);
         let node = Arc::new(Self {
+            variant_base: crate::variant::VariantBase::new(config.local_cluster, tuning),
             log_record_change: Arc::default(),
             name: format!("{organization}-{}", config.node),
             member,

@@ -291,16 +291,21 @@ impl AnswerChecker<'_> {
                 .get_measured_interval()
                 .contains(sent_us)
         {
+            let mut counts = super::RecallCounts::default();
             for (index, &key) in identifiers.iter().enumerate() {
                 let is_flagged = match key.get_namespace() {
                     Namespace::History => true,
                     Namespace::Reported => self.levels.is_reported(key, sent_us),
                     Namespace::Population | Namespace::Hot => false,
                 };
-                findings.flagged_identifiers += u64::from(is_flagged);
-                findings.recalled_identifiers += u64::from(
+                counts.flagged += u64::from(is_flagged);
+                counts.recalled += u64::from(
                     is_flagged && sums.get(index).is_some_and(|sums| sums.flagged_by > 0),
                 );
+            }
+            findings.recall = findings.recall + counts;
+            if let Some(index) = self.traffic.workload.find_variant_period(sent_us) {
+                findings.add_period_recall(index, counts);
             }
         }
     }

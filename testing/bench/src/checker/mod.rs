@@ -83,6 +83,32 @@ pub enum ViolationKind {
     ReportMishandled,
 }
 
+/// Flagged identifiers in measured verdicts, other than hot ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecallCounts {
+    /// All of them.
+    pub flagged: u64,
+    /// Those with `flagged_by` above 0.
+    pub recalled: u64,
+}
+
+impl RecallCounts {
+    pub(crate) fn compute_recall(self) -> f64 {
+        crate::latency::divide(self.recalled, self.flagged)
+    }
+}
+
+impl std::ops::Add for RecallCounts {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            flagged: self.flagged + other.flagged,
+            recalled: self.recalled + other.recalled,
+        }
+    }
+}
+
 /// The result of checking a history.
 #[derive(Clone, Debug, Default)]
 pub struct Findings {
@@ -94,10 +120,10 @@ pub struct Findings {
     pub checked_answers: u64,
     /// Those of them whose value no majority still listed under one ballot when decisions were collected.
     pub unconfirmed_answers: u64,
-    /// Flagged identifiers in measured verdicts, other than hot ones.
-    pub flagged_identifiers: u64,
-    /// Those of them with `flagged_by` above 0.
-    pub recalled_identifiers: u64,
+    /// Of the measured interval.
+    pub recall: RecallCounts,
+    /// Of each period of a variant, by its index.
+    pub recall_by_period: BTreeMap<usize, RecallCounts>,
     /// The longest time from a report's acknowledgement until it counted, while its member was counted.
     pub max_visibility_us: u64,
     probes: Vec<ProbeResult>,
@@ -117,6 +143,11 @@ impl Findings {
         }
     }
 
+    fn add_period_recall(&mut self, index: usize, counts: RecallCounts) {
+        let sum = self.recall_by_period.entry(index).or_default();
+        *sum = *sum + counts;
+    }
+
     fn merge(mut self, mut other: Self) -> Self {
         for (kind, count) in other.violation_counts {
             *self.violation_counts.entry(kind).or_default() += count;
@@ -128,8 +159,10 @@ impl Findings {
         }
         self.checked_answers += other.checked_answers;
         self.unconfirmed_answers += other.unconfirmed_answers;
-        self.flagged_identifiers += other.flagged_identifiers;
-        self.recalled_identifiers += other.recalled_identifiers;
+        self.recall = self.recall + other.recall;
+        for (index, counts) in other.recall_by_period {
+            self.add_period_recall(index, counts);
+        }
         self.probes.append(&mut other.probes);
         self
     }

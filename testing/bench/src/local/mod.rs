@@ -86,7 +86,10 @@ impl LocalBench {
             &self.directory,
         )?;
         let runtime = create_runtime()?;
-        runtime.block_on(Monitor::new(&self.deployment)?.wait_until_covered(COVERAGE_TIMEOUT));
+        let monitor = Monitor::new(&self.deployment)?;
+        runtime.block_on(monitor.wait_until_covered(COVERAGE_TIMEOUT));
+        runtime.block_on(monitor.check_variants(&workload))?;
+        drop(monitor);
         let (clock, query_ids) = RunClock::start_after(START_DELAY);
         let collector = DecisionCollector::new(&self.deployment.aggregators, query_ids)?;
 
@@ -179,9 +182,10 @@ impl LocalBench {
                 monitor.record_run(clock, measured),
                 disk::record_disk_usage(self.cluster.get_file(), clock, measured),
                 tokio::task::spawn_blocking(move || record_machine(clock, measured)),
+                monitor.alternate_variants(&traffic.workload, clock),
             )
         };
-        let (load, mut nodes, disk_samples, machine_samples) = tokio::select! {
+        let (load, mut nodes, disk_samples, machine_samples, ()) = tokio::select! {
             results = observe => results,
             never = collect_in_long_run => match never {},
         };

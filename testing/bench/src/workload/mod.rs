@@ -14,6 +14,7 @@ mod reports;
 mod spec;
 mod traffic;
 mod validation;
+mod variants;
 
 pub use event::{Direction, Disk, Event, EventKind, Role};
 pub use file::{WorkloadError, load_workload};
@@ -27,6 +28,7 @@ pub use spec::{
     Workload,
 };
 pub use traffic::{Arrival, PlannedQuery, Retry, Stream, StreamKind, Traffic};
+pub use variants::VariantPeriod;
 
 /// The most identifiers in one query.
 pub const MAX_QUERY_IDENTIFIERS: usize = 8;

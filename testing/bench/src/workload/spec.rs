@@ -1,7 +1,9 @@
 //! The tables of a workload file. `docs/workloads.md` is the reference.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
+use nilhaven_api::Variant;
 use nilhaven_transport::Site;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,23 @@ pub struct Workload {
     /// Copied into every node's configuration.
     #[serde(default)]
     pub tuning: toml::Table,
+    /// How long one variant lasts.
+    #[serde(default = "get_default_variant_period_s")]
+    pub variant_period_s: f64,
+    /// The time after a change of variants whose queries count for none.
+    #[serde(default = "get_default_variant_settle_s")]
+    pub variant_settle_s: f64,
+    /// Settings that take turns, in the order of their names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub variants: BTreeMap<String, Variant>,
+}
+
+fn get_default_variant_period_s() -> f64 {
+    4.0
+}
+
+fn get_default_variant_settle_s() -> f64 {
+    1.0
 }
 
 impl Workload {

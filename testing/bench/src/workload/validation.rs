@@ -15,6 +15,8 @@ const RATE: RangeInclusive<f64> = 0.0..=10_000_000.0;
 const SECONDS: RangeInclusive<f64> = 0.0..=86_400.0;
 const MILLISECONDS: RangeInclusive<f64> = 0.0..=86_400_000.0;
 const MAX_MEMBERS: u16 = 1024;
+/// The least part of a period after the nodes have settled.
+const MIN_COUNTED_PERIOD_S: f64 = 0.5;
 const MAX_IDENTIFIERS: u64 = 1 << 48;
 /// Each event adds at most one query stream, and a query ID has 12 bits for the stream.
 const MAX_EVENTS: usize = 4000;
@@ -62,9 +64,27 @@ impl Workload {
         check_range("duration_s", self.duration_s, 0.001..=*SECONDS.end())?;
         self.validate_cluster()?;
         self.validate_traffic()?;
+        self.validate_variants()?;
         check_range("events (length)", self.events.len(), 0..=MAX_EVENTS)?;
         for (index, event) in self.events.iter().enumerate() {
             self.validate_event(index, event)?;
+        }
+        Ok(())
+    }
+
+    fn validate_variants(&self) -> Result<(), WorkloadError> {
+        check_range("variant_settle_s", self.variant_settle_s, SECONDS)?;
+        let periods = self.variant_settle_s + MIN_COUNTED_PERIOD_S..=*SECONDS.end();
+        check_range("variant_period_s", self.variant_period_s, periods)?;
+        if let Some(name) = self
+            .variants
+            .keys()
+            .nth(self.iter_variant_periods().count())
+        {
+            return reject(
+                "duration_s",
+                format!("the run ends before a period of variant {name:?}"),
+            );
         }
         Ok(())
     }

@@ -61,6 +61,9 @@ impl OutputArgs {
                 println!("{minute}");
             }
         }
+        for variant in &summary.variants {
+            println!("{variant}");
+        }
         println!("{summary}");
         Ok(summary)
     }

@@ -306,7 +306,7 @@ fn history_counts_exactly_when_its_holder_is_in_the_set() {
             scenario.cover_members(absent);
         }
         let findings = scenario.check_history();
-        assert_eq!(findings.flagged_identifiers, 1);
+        assert_eq!(findings.recall.flagged, 1);
         assert_eq!(
             findings
                 .violation_counts
@@ -316,7 +316,7 @@ fn history_counts_exactly_when_its_holder_is_in_the_set() {
             expected_count
         );
         assert_eq!(
-            (findings.count_violations(), findings.recalled_identifiers),
+            (findings.count_violations(), findings.recall.recalled),
             (expected_count, expected_recalled)
         );
     }
