@@ -103,7 +103,7 @@ pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, StagedMember, Status, StoreState,
     TrafficSample, TrafficWindow,
 };
-pub use time_range::TimeRange;
+pub use time_range::{MAX_TIME_LAG_MS, TimeRange};
 pub use token::{
     CONFIG_TOKEN_NAME, Caller, CreatedToken, Credential, HashedToken, RECOVERY_TOKEN_NAME, Scope,
     ScopeSet, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenList, TokenName,

@@ -1,5 +1,8 @@
 //! The times that the present may have, by which credentials expire.
 
+/// The longest doubt about the time in which a member keeps working without a confirmation.
+pub const MAX_TIME_LAG_MS: u64 = 86_400_000;
+
 /// An inclusive range of Unix times in milliseconds that contains the present.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct TimeRange {
@@ -29,6 +32,12 @@ impl TimeRange {
     pub fn has_reached(self, time_ms: i64) -> Option<bool> {
         let is_reached = self.earliest_ms >= time_ms;
         (is_reached || self.latest_ms < time_ms).then_some(is_reached)
+    }
+
+    /// Returns the start of a period that begins now, or `None` if the range exceeds [`MAX_TIME_LAG_MS`].
+    /// A period that is started thus, and ends by `earliest_ms`, is never cut short.
+    pub fn find_period_start(self) -> Option<i64> {
+        (self.latest_ms.abs_diff(self.earliest_ms) <= MAX_TIME_LAG_MS).then_some(self.latest_ms)
     }
 }
 

@@ -20,4 +20,4 @@ pub use message::{
     Cursor, FRAME_TAG, InquiryResult, MAX_LIST_LENGTH, OfferResult, Reply, Request, decode_frame,
     encode_frame,
 };
-pub use notice::{Notice, NoticeId, Offer};
+pub use notice::{Arrival, Notice, NoticeId, Offer};

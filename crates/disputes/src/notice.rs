@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use nilhaven_api::TimeRange;
 use nilhaven_api::limits::MAX_REVIEW_PERIOD_S;
 use nilhaven_crypto::sealing::{SealedToken, SealingKey};
 use nilhaven_crypto::{Label, Token};
@@ -78,11 +79,26 @@ impl Notice {
         self.get_review_end_ms() + i64::from(GRACE_PERIOD_S) * 1000
     }
 
-    /// Returns whether the notice is to be delivered at `unix_ms`, for clocks that differ by up to a day.
+    /// Returns whether members offer and receive the notice at `unix_ms`. That has no earliest time,
+    /// because a member's time may lag.
+    pub fn is_deliverable(&self, unix_ms: i64) -> bool {
+        self.review_period_s <= MAX_REVIEW_PERIOD_S && unix_ms < self.get_expiry_ms()
+    }
+
+    /// Returns whether a relay lists the notice at `unix_ms`, for clocks that differ by up to a day.
     pub fn is_current(&self, unix_ms: i64) -> bool {
         let earliest_ms = (i64::from(self.opened_at_s) - i64::from(DAY_S)) * 1000;
-        self.review_period_s <= MAX_REVIEW_PERIOD_S
-            && (earliest_ms..self.get_expiry_ms()).contains(&unix_ms)
+        self.is_deliverable(unix_ms) && unix_ms >= earliest_ms
+    }
+
+    /// Returns what a member does with the notice when it arrives at one of `times`.
+    pub fn date_arrival(&self, times: TimeRange) -> Arrival {
+        let opened_at_ms = i64::from(self.opened_at_s) * 1000;
+        match times.find_period_start() {
+            _ if !self.is_deliverable(times.earliest_ms) => Arrival::Ignored,
+            Some(start_ms) => Arrival::ReceivedAt(start_ms.max(opened_at_ms)),
+            None => Arrival::Deferred,
+        }
     }
 
     fn compute_tag(&self, sealing_key: &SealingKey) -> [u8; 16] {
@@ -93,6 +109,17 @@ impl Notice {
         let label = hash_to_label("nilhaven v1 dispute tag", &untagged);
         sealing_key.seal(&label, &Token([0; 16])).0
     }
+}
+
+/// The result of [`Notice::date_arrival`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// The member's review period starts at this Unix time.
+    ReceivedAt(i64),
+    /// The member cannot tell the time, and must read the notice again.
+    Deferred,
+    /// The notice has certainly expired, or its period is invalid.
+    Ignored,
 }
 
 /// A notice with the proof of who has opened it, which only relays see.

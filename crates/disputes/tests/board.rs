@@ -1,7 +1,7 @@
 //! Delivery and counting, with every party in memory.
 
-use nilhaven_api::DisputeCount;
 use nilhaven_api::limits::{MAX_DISPUTES_PER_DAY, MAX_REVIEW_PERIOD_S};
+use nilhaven_api::{DisputeCount, TimeRange};
 use nilhaven_crypto::Token;
 use nilhaven_crypto::sharing::Nonce;
 use nilhaven_disputes::*;
@@ -380,5 +380,30 @@ fn count_needs_a_threshold_of_the_aggregators_of_its_version() {
     for (index, expected) in [true, true, false].into_iter().enumerate() {
         newest.aggregators[index] = others.manifest.aggregators[index].clone();
         assert_eq!(has_counting_relays(manifest, &newest), expected);
+    }
+}
+
+#[test]
+fn time_that_lags_neither_drops_a_notice_nor_shortens_its_review() {
+    const NOW_MS: i64 = NOW_S as i64 * 1000;
+    const HOUR_MS: i64 = 3_600_000;
+    let notice = Fixture::new().create_offer(NOW_S, 3_600).notice;
+    let expiry_hours = (notice.get_expiry_ms() - NOW_MS) / HOUR_MS;
+    let received_after = |hours| Arrival::ReceivedAt(NOW_MS + hours * HOUR_MS);
+    // The times are in hours after the opening.
+    for (earliest_hours, latest_hours, expected) in [
+        (1, 1, received_after(1)),
+        (-1, 1, received_after(1)),
+        (-24, 0, received_after(0)),
+        (-48, 0, Arrival::Deferred),
+        // The member does not know that its time lags.
+        (-48, -48, received_after(0)),
+        (expiry_hours - 1, expiry_hours, received_after(expiry_hours)),
+        (expiry_hours, expiry_hours + 48, Arrival::Ignored),
+    ] {
+        let [earliest_ms, latest_ms] =
+            [earliest_hours, latest_hours].map(|hours| NOW_MS + hours * HOUR_MS);
+        let arrival = notice.date_arrival(TimeRange::between(earliest_ms, latest_ms));
+        assert_eq!(arrival, expected, "{earliest_hours} to {latest_hours}");
     }
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nilhaven_api::TimeRange;
 use nilhaven_config::files::{Access, Document};
 use nilhaven_protocol::member::{MAX_CLOCK_DIFFERENCE_MS, MemberNode};
 use nilhaven_protocol::time::{MILLISECOND, Now};
@@ -451,6 +452,15 @@ impl AgreedClock {
         let observed = state.get_observed_time();
         let time_ms = observed.map_or(clocks.agreed_ms, |time| time.select_expiry_time(clocks));
         state.is_usable().then_some((time_ms, clocks, observed))
+    }
+
+    /// Returns the times that the present may have. It fails while the time by which reports expire is unknown.
+    pub fn read_time_range(&self) -> Result<TimeRange, StoreError> {
+        let (time_ms, ..) = self.read_times().ok_or(StoreError::UnknownTime)?;
+        let times_ms = self.read_possible_times().unwrap_or(time_ms..=time_ms);
+        let [earliest_ms, latest_ms] = [*times_ms.start(), *times_ms.end()]
+            .map(|time_ms| i64::try_from(time_ms).unwrap_or(i64::MAX));
+        Ok(TimeRange::between(earliest_ms, latest_ms))
     }
 
     fn describe_unknown_time(&self) -> String {

@@ -295,3 +295,19 @@ async fn known_issue_grant_at_a_store_that_is_behind_is_lost_when_the_real_disk_
         "the acknowledged grant is lost"
     );
 }
+
+#[tokio::test]
+async fn entry_is_not_backdated_while_the_time_is_in_doubt() {
+    const NOW_MS: i64 = 1_900_000_000_000;
+    const LAGGING_MS: i64 = NOW_MS - 7_200_000;
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    crate::clock_errors::set_time(store, LAGGING_MS);
+    for (latest_ms, expected_minute) in [(NOW_MS, Some(NOW_MS / 60_000)), (i64::MAX, None)] {
+        store.set_time_range_source(Arc::new(move || Some(LAGGING_MS..=latest_ms)));
+        store.refresh_time();
+        record_event(store, AuditAction::Read).await.unwrap();
+        let time = list_entries(store).await.pop().unwrap().time;
+        assert_eq!(time.map(|time| time.as_second() / 60), expected_minute);
+    }
+}

@@ -11,7 +11,8 @@ use futures::future::join_all;
 use nilhaven_api::DisputeState;
 use nilhaven_crypto::Token;
 use nilhaven_disputes::{
-    Cursor, MAX_LIST_LENGTH, Notice, NoticeId, OfferResult, Reply, Request, Vote, open_count,
+    Arrival, Cursor, MAX_LIST_LENGTH, Notice, NoticeId, OfferResult, Reply, Request, Vote,
+    open_count,
 };
 use nilhaven_store::{AcknowledgedBallots, OwnDispute, Receipt, Role, StoreError};
 
@@ -83,7 +84,7 @@ impl Node {
         let unseal_notice = |notice: Notice| {
             let version = versions.get(notice.manifest_version)?;
             let token = notice.unseal_token(&version.secrets.sealing_key)?;
-            (notice.is_current(unix_ms)).then(|| (notice.compute_id(), token))
+            (notice.is_deliverable(unix_ms)).then(|| (notice.compute_id(), token))
         };
         let (ids, tokens): (Vec<_>, Vec<_>) = notices.into_iter().filter_map(unseal_notice).unzip();
         if !tokens.is_empty() {
@@ -120,7 +121,8 @@ impl Node {
     }
 
     async fn run_round(&self, exchange: &mut Exchange) -> Result<(), StoreError> {
-        let unix_ms = self.store.get_unix_ms()?;
+        // Every period ends by the earliest possible time.
+        let unix_ms = self.agreed_clock.read_time_range()?.earliest_ms;
         let own_disputes = self.take_offered_page(exchange, unix_ms).await?;
         let offers = Vec::from_iter(own_disputes.iter().map(|dispute| {
             let is_due = unix_ms >= dispute.offer.notice.get_review_end_ms();
@@ -159,7 +161,9 @@ impl Node {
         let mut page = page.await?;
         let last = page.last().filter(|_| page.len() == MAX_LIST_LENGTH);
         exchange.offered_through = last.map(|last| last.dispute_id.clone()).unwrap_or_default();
-        page.retain(|dispute| dispute.count.is_none() && dispute.offer.notice.is_current(unix_ms));
+        page.retain(|dispute| {
+            dispute.count.is_none() && dispute.offer.notice.is_deliverable(unix_ms)
+        });
         Ok(page)
     }
 
@@ -208,17 +212,22 @@ impl Node {
         replies: &[(u8, Reply)],
     ) -> Result<(), StoreError> {
         let (unix_ms, versions) = (self.store.get_unix_ms()?, self.manifests.get_versions());
+        let times = self.agreed_clock.read_time_range()?;
         let newest = &versions.get_newest().manifest;
         let mut receipts = BTreeMap::new();
         for notice in replies.iter().flat_map(|(_, reply)| &reply.notices) {
             // A version from before this member joined is unknown, and its disputes are not for it.
             if let Some(version) = versions.get(notice.manifest_version)
                 && let Some(token) = notice.unseal_token(&version.secrets.sealing_key)
-                && notice.is_current(unix_ms)
             {
+                let received_at_ms = match notice.date_arrival(times) {
+                    Arrival::ReceivedAt(time_ms) => time_ms,
+                    Arrival::Deferred => return Err(StoreError::UnknownTime),
+                    Arrival::Ignored => continue,
+                };
                 let receipt = Receipt {
                     notice: *notice,
-                    received_at_ms: unix_ms,
+                    received_at_ms,
                     is_flagged: false,
                     // Two counts over different members would differ by their flags.
                     may_vote: (version.consortium.manifest.list_counted_ids())

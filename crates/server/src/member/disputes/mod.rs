@@ -69,7 +69,12 @@ impl Node {
             DisputeState::Closed
         } else if voters.any(is_removed) || lacks_relays {
             DisputeState::Cancelled
-        } else if (self.store.get_unix_ms()).is_ok_and(|now| now >= notice.get_expiry_ms()) {
+        } else if self
+            .store
+            .get_time_range()
+            .has_reached(notice.get_expiry_ms())
+            == Some(true)
+        {
             DisputeState::Expired
         } else {
             DisputeState::Open
@@ -109,7 +114,12 @@ impl Node {
 
     async fn create_own_dispute(&self, dispute: ValidDispute) -> Result<OwnDispute, ReportError> {
         let token = (self.tokenize_reported(&[&dispute.identifier], Allowance::Live)).await?[0];
-        let unix_ms = self.store.get_unix_ms().map_err(convert_write_error)?;
+        let times = self.agreed_clock.read_time_range();
+        let unix_ms =
+            (times.map_err(convert_write_error)?.find_period_start()).ok_or_else(|| {
+                let cause = self.agreed_clock.describe_error().unwrap_or_default();
+                ReportError::NotSaved(format!("the time is in doubt by over a day: {cause}"))
+            })?;
         let versions = self.manifests.get_versions();
         let number = versions.get_newest().manifest.version;
         let secrets = &versions.get(number).expect("it is the newest").secrets;
