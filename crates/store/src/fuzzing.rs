@@ -1,8 +1,8 @@
 //! Parser checks that the property tests and the fuzz targets share. Each panics on a violation.
 
-use crate::codec::{decode, encode};
-use crate::network::messages::Frame;
-use crate::storage::schema::Record;
+use crate::replication::network::messages::Frame;
+use crate::state::schema::Record;
+use crate::types::codec::{decode, encode};
 
 /// Asserts that `bytes` is refused as a wire frame, or decodes to one with a stable encoding.
 pub fn check_frame(bytes: &[u8]) {

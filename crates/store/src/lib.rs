@@ -3,94 +3,55 @@
 //! Each node runs one [`Store`]. The stores of a member form a Raft group (`openraft`) over local
 //! `fjall` databases. A write is acknowledged once three machines hold it durably. A lookup is
 //! served from memory, and only under a freshness lease. Any start may be from an old or empty
-//! disk: the `recovery` module explains why that is safe.
+//! disk: `replication::recovery` explains why that is safe.
 
 // The group harness of the integration tests names this crate.
 #[cfg(test)]
 extern crate self as nilhaven_store;
 
-mod api_tokens;
-mod audit;
-mod backup;
-mod changes;
-mod clock;
-mod codec;
-mod compaction;
-mod config;
-mod data_management;
-mod disputes;
-mod error;
-mod fence;
+mod api;
+mod engine;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
-mod handover;
 #[cfg(test)]
 #[allow(dead_code)]
 #[path = "../tests/group/harness.rs"]
 mod harness;
-mod history;
-mod import_volume;
-mod lease;
-mod link_report;
-mod maintenance;
-mod network;
-mod node;
-mod pacing;
-mod publishing;
-mod query_traces;
-mod raft_types;
-mod recovery;
-mod replica;
-mod report;
-mod report_age;
-mod report_levels;
-mod rescoring;
-mod retokenization;
-mod scorer_agreement;
-mod sibling_clocks;
-mod staging;
-mod staging_window;
-mod statistics;
-mod status;
+mod replication;
+mod state;
 mod storage;
-mod store;
-mod supervisor;
+mod tasks;
 #[cfg(test)]
 mod test_data;
-mod timekeeping;
-mod write_copies;
-mod write_policy;
-mod write_timeout;
-mod writer;
+mod types;
 
-pub use crate::storage::report_age::MaxReportAge;
-pub use crate::storage::restored_reports::RestoredReport;
-pub use api_tokens::table::TokenTable;
-pub use audit::AuditKey;
-pub use backup::CanonicalForms;
-pub use changes::ChangePage;
-pub use config::{StoreConfig, StoreOptions};
-pub use disputes::ballots::AcknowledgedBallots;
-pub use error::{Stale, StoreError, Unavailability};
-pub use fence::{FenceError, FenceTag, FenceWriter};
-pub use handover::RelayCheck;
-pub use lease::LEASE_DURATION;
-pub use node::UnixClock;
-pub use publishing::{Changes, ShardScan, WriteGate};
-pub use query_traces::TraceRequest;
-pub use raft_types::LogPosition;
-pub use recovery::history::{
-    HistoryError, HistoryIdentity, HistorySettings, Witness, WitnessSource,
+pub use crate::api::audit::AuditKey;
+pub use crate::api::backup::CanonicalForms;
+pub use crate::api::changes::ChangePage;
+pub use crate::api::disputes::ballots::AcknowledgedBallots;
+pub use crate::api::fence::FenceError;
+pub use crate::api::publishing::{Changes, ShardScan};
+pub use crate::api::store::{MAX_EXPORT_PAGE_SIZE, Store};
+pub use crate::replication::expiry_check::TimeRangeSource;
+pub use crate::replication::fence::{FenceTag, FenceWriter};
+pub use crate::replication::host::{RelayCheck, TraceRequest, UnixClock, WriteGate};
+pub use crate::replication::lease::LEASE_DURATION;
+pub use crate::replication::recovery::history::{HistorySettings, Witness, WitnessSource};
+pub use crate::state::api_tokens::TokenTable;
+pub use crate::state::disputes::decisions::{DisputedReports, MatchedDispute};
+pub use crate::state::disputes::rows::{DisputeOutcome, OwnDispute, Receipt};
+pub use crate::state::expiry::report_age::MaxReportAge;
+pub use crate::state::reports::restore::RestoredReport;
+pub use crate::state::standby::shards::{BUCKET_COUNT, ShardLabel};
+pub use crate::state::statistics::OutcomeSums;
+pub use crate::storage::initial::{
+    Filler, build_initial_state, copy_initial_state, stream_initial_state,
 };
-pub use report::{
+pub use crate::types::config::{StoreConfig, StoreOptions};
+pub use crate::types::error::{HistoryError, Stale, StoreError, Unavailability};
+pub use crate::types::log_ids::{HistoryIdentity, LogPosition};
+pub use crate::types::report::{
     MAX_IDENTIFIERS_PER_REPORT, MAX_REPORT_ID_BYTES, ReportRecord, ReportState, RetractOutcome,
     SaveOutcome, StoredReport,
 };
-pub use status::{Role, StoreStatus};
-pub use storage::dispute_decisions::{DisputedReports, MatchedDispute};
-pub use storage::disputes::{DisputeOutcome, OwnDispute, Receipt};
-pub use storage::initial::{Filler, build_initial_state, copy_initial_state, stream_initial_state};
-pub use storage::shards::{BUCKET_COUNT, ShardLabel};
-pub use storage::statistics::OutcomeSums;
-pub use store::{MAX_EXPORT_PAGE_SIZE, Store};
-pub use timekeeping::TimeRangeSource;
+pub use crate::types::status::{Role, StoreStatus};

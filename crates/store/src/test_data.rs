@@ -9,8 +9,9 @@ use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
 use openraft::EntryPayload;
 use proptest::prelude::*;
 
-use crate::raft_types::{Command, Entry, Operation, RaftId, create_log_id};
-use crate::report::StoredReport;
+use crate::state::operations::{Command, Entry, Operation};
+use crate::types::log_ids::{RaftId, create_log_id};
+use crate::types::report::StoredReport;
 
 pub(crate) fn create_keys() -> Arc<StorageKeys> {
     Arc::new(StorageKeys::new(FingerprintKey::from_bytes([1; 32])))
@@ -23,7 +24,7 @@ pub(crate) fn create_plaintext_keys() -> Arc<StorageKeys> {
 
 /// Returns the search hash under [`create_keys`].
 pub(crate) fn hash_identifier(identifier: &NormalizedIdentifier) -> u64 {
-    crate::storage::search::hash_identifier(&create_keys().derive_search_key(), identifier)
+    crate::state::reports::search::hash_identifier(&create_keys().derive_search_key(), identifier)
 }
 
 pub(crate) fn create_report(report_id: &str, token_numbers: &[u8]) -> StoredReport {
@@ -57,7 +58,7 @@ pub(crate) fn create_entry(
 ) -> Entry {
     let command = Command {
         is_unloaded: false,
-        rules_version: crate::raft_types::RULES_VERSION,
+        rules_version: crate::state::operations::RULES_VERSION,
         unix_time_ms,
         operations: Arc::new(operations),
     };

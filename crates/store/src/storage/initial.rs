@@ -1,9 +1,8 @@
 //! Writes synthetic history straight into the data directories of a group that has never run.
 
-use std::fs;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use fjall::Slice;
 use nilhaven_api::Category;
@@ -13,16 +12,14 @@ use nilhaven_index::{Features, Index};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::directory::{DataDirectory, sync_path};
-use super::engine::open_database;
 use super::initial_rows::{ReportDigest, Row};
-use super::state::{
-    INDEX_DIRECTORY, RECORDS, RECORDS_DIRECTORY, State, convert_index_error, encode_marker,
-};
-use crate::codec::encode;
-use crate::error::StoreError;
-use crate::raft_types::{LogId, RaftId, create_log_id};
-use crate::report::StoredReport;
+use crate::engine::database::open_database;
+use crate::engine::directory::{DataDirectory, RECORDS_DIRECTORY, sync_path};
+use crate::state::applied::{INDEX_DIRECTORY, RECORDS, State, convert_index_error, encode_marker};
+use crate::types::codec::encode;
+use crate::types::error::StoreError;
+use crate::types::log_ids::{LogId, RaftId, create_log_id};
+use crate::types::report::StoredReport;
 
 /// Confirmation times of filler tokens: the years 2024 to 2026.
 const FILLER_CONFIRMED_UNIX_S: std::ops::Range<i64> = 1_704_067_200..1_798_761_600;

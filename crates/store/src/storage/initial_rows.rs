@@ -10,16 +10,16 @@ use nilhaven_crypto::storage::SearchKey;
 use nilhaven_identifier::NORMALIZATION_VERSION;
 use nilhaven_index::Features;
 
-use super::erasure::Erasure;
-use super::schema::{
+use crate::state::reports::erasure::Erasure;
+use crate::state::reports::search::{create_search_key, hash_identifier};
+use crate::state::schema::{
     ERASURE_KEY, ExpiryEntry, NORMALIZATION_KEY, PROGRESS_KEY, Progress, Record, create_leader_key,
     create_report_key, create_tally_key,
 };
-use super::search::{create_search_key, hash_identifier};
-use super::tally::Tally;
-use crate::codec::encode;
-use crate::raft_types::LogId;
-use crate::report::{ReportState, StoredReport};
+use crate::state::scoring::tally::Tally;
+use crate::types::codec::encode;
+use crate::types::log_ids::LogId;
+use crate::types::report::{ReportState, StoredReport};
 
 pub(super) type Row = (Vec<u8>, Vec<u8>);
 

@@ -17,13 +17,14 @@ use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::DiskExecutor;
-use super::directory::DataDirectory;
 use super::log_database::{LogDatabase, LogSummary, LogWrite};
-use crate::codec::{create_corruption_error, encode};
-use crate::raft_types::{Entry, LogId, Types, Vote};
-use crate::recovery::attestation::Attestor;
-use crate::recovery::generation_record::GenerationRecord;
+use crate::engine::attestation::Attestor;
+use crate::engine::directory::DataDirectory;
+use crate::engine::executor::DiskExecutor;
+use crate::state::operations::{Entry, Types};
+use crate::types::codec::{create_corruption_error, encode};
+use crate::types::generation_record::GenerationRecord;
+use crate::types::log_ids::{LogId, Vote};
 
 /// Entries after the first are added to a replication request only up to this size.
 const MAX_REPLICATION_BYTES: u64 = 1 << 20;

@@ -5,17 +5,17 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use openraft::EntryPayload;
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
 use serde::de::DeserializeOwned;
 
-use super::directory::DataDirectory;
-use super::encryption::Rows;
-use super::engine::convert_error;
-use super::rewritable::{DatabaseVersion, RewritableDatabase, list_versions};
-use crate::codec::{create_corruption_error, decode, encode};
-use crate::raft_types::{Entry, LogId, Vote};
-use crate::recovery::generation_record::GenerationRecord;
+use crate::engine::database::convert_error;
+use crate::engine::directory::DataDirectory;
+use crate::engine::encryption::Rows;
+use crate::engine::rewritable::{DatabaseVersion, RewritableDatabase, list_versions};
+use crate::state::operations::Entry;
+use crate::types::codec::{create_corruption_error, decode, encode};
+use crate::types::generation_record::GenerationRecord;
+use crate::types::log_ids::{LogId, Vote};
 
 pub(super) const LOG_KEYSPACES: &[&str] = &["log"];
 /// The index of the only keyspace.

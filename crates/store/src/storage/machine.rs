@@ -1,7 +1,6 @@
 //! The Raft state machine: serializes access to the [`State`] and publishes its progress.
 
 use std::io;
-
 use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
@@ -10,15 +9,16 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::DiskExecutor;
-use super::directory::DataDirectory;
 use super::log_database::LogDatabase;
-use super::schema::Progress;
 use super::snapshot::{Snapshot, SnapshotData, SnapshotSource};
-use super::state::State;
-use super::transaction::Transaction;
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, LogId, Outcome, SnapshotMeta, StoredMembership, Types};
+use crate::engine::directory::DataDirectory;
+use crate::engine::executor::DiskExecutor;
+use crate::state::applied::State;
+use crate::state::operations::{Entry, Outcome, SnapshotMeta, StoredMembership, Types};
+use crate::state::schema::Progress;
+use crate::state::transaction::Transaction;
+use crate::types::config::StoreOptions;
+use crate::types::log_ids::LogId;
 
 /// A transaction ends after the entry that reaches this many operations.
 const MAX_TRANSACTION_OPERATIONS: usize = 4096;
@@ -180,7 +180,7 @@ impl StateMachine {
             let outcomes = transaction.apply_entries(&entries).map_err(|cause| {
                 match (cause.kind(), entries.last()) {
                     (io::ErrorKind::InvalidData, Some(&Entry { log_id, .. })) => {
-                        io::Error::other(super::ApplyError { log_id, cause })
+                        io::Error::other(crate::engine::executor::ApplyError { log_id, cause })
                     }
                     _ => cause,
                 }

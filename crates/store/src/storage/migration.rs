@@ -7,35 +7,34 @@
 //! The nodes of a group convert at different log positions. Converting a state and applying converted
 //! entries must therefore give the same result as the reverse order.
 
-use std::fs;
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use fjall::{Database, Slice};
 use nilhaven_crypto::storage::{SearchKey, StorageKeys};
 use openraft::EntryPayload;
 
-use super::batch_sequence::{BatchSequence, SEQUENCE_PREFIX};
-use super::directory::{DataDirectory, sync_path};
-use super::encryption::EncryptedKeyspace;
-use super::engine::{convert_error, open_database, open_keyspace, sync_database};
-use super::erasure::Erasure;
 use super::initial::clone_directory;
 use super::log_database::LOG_KEYSPACES;
 use super::migration_v1;
-use super::rewritable::{DatabaseVersion, find_current_version, list_versions};
-use super::schema::{
+use crate::engine::batch_sequence::{BatchSequence, SEQUENCE_PREFIX};
+use crate::engine::database::{convert_error, open_database, open_keyspace, sync_database};
+use crate::engine::directory::{DataDirectory, RECORDS_DIRECTORY, sync_path};
+use crate::engine::encryption::EncryptedKeyspace;
+use crate::engine::rewritable::{DatabaseVersion, find_current_version, list_versions};
+use crate::state::applied::{CHANGES, INDEX_DIRECTORY, RECORDS, STATE_KEYSPACES};
+use crate::state::operations::{Entry, Operation};
+use crate::state::reports::erasure::Erasure;
+use crate::state::reports::search::list_search_keys;
+use crate::state::schema::{
     ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, QUEUE_PREFIX, REPORT_PREFIX,
     RETOKENIZATION_KEY, Record, SEARCH_PREFIX, create_former_tokens_key, create_report_key,
 };
-use super::scoring_queue::{create_due_key, create_row_key, parse_key_field};
-use super::search::list_search_keys;
-use super::state::{CHANGES, INDEX_DIRECTORY, RECORDS, RECORDS_DIRECTORY, STATE_KEYSPACES};
-use crate::codec::{create_corruption_error, decode, encode};
-use crate::raft_types::{Entry, Operation};
-use crate::report::ReportState;
-use crate::rescoring::queue_row::QueueRow;
+use crate::state::scoring::queue::{create_due_key, create_row_key, parse_key_field};
+use crate::state::scoring::queue_row::QueueRow;
+use crate::types::codec::{create_corruption_error, decode, encode};
+use crate::types::report::ReportState;
 
 const CACHE_BYTES: u64 = 1 << 20;
 /// Converted rows are sorted in memory, and written as tables once they have this many bytes.

@@ -9,10 +9,11 @@ use nilhaven_index::CATEGORY_COUNT;
 use openraft::EntryPayload;
 use serde::Deserialize;
 
-use super::schema::{ExpiryEntry, Progress, Record};
-use crate::codec::{decode, encode};
-use crate::raft_types::{Command, Entry, LogId, Membership, Operation, StoredMembership};
-use crate::report::{ReportState, StoredReport};
+use crate::state::operations::{Command, Entry, Membership, Operation, StoredMembership};
+use crate::state::schema::{ExpiryEntry, Progress, Record};
+use crate::types::codec::{decode, encode};
+use crate::types::log_ids::LogId;
+use crate::types::report::{ReportState, StoredReport};
 
 #[derive(Deserialize)]
 enum PayloadV1 {

@@ -1,189 +1,30 @@
-//! Everything on disk: the Raft log, the report records and the index.
+//! What Raft keeps on disk: its log, its state machine and snapshots, with their migrations.
 
-mod aged_levels;
-mod amendment;
-mod approvals;
-pub(crate) mod audit;
-pub(crate) mod audit_restore;
-mod batch_sequence;
-mod deferred_removal;
-pub(crate) mod directory;
-pub(crate) mod dispute_backup;
-mod dispute_comparison;
-pub(crate) mod dispute_decisions;
-pub(crate) mod dispute_links;
-pub(crate) mod disputes;
-pub(crate) mod disputes_v4;
-mod encryption;
-mod engine;
-mod engine_check;
 mod erasure;
-pub(crate) mod expiry;
-mod ineffective_operations;
 pub(crate) mod initial;
 mod initial_rows;
-pub(crate) mod level_rules;
 pub(crate) mod log;
 mod log_database;
-mod look_ahead;
 pub(crate) mod machine;
 mod migration;
 mod migration_v1;
-mod packed_id;
 mod partial_state;
-mod pending_levels;
-mod pending_rows;
 pub(crate) mod quarantine;
-mod read_ahead;
-mod read_errors;
-mod recent;
-mod release_files;
-pub(crate) mod report_age;
-pub(crate) mod restored_reports;
-pub(crate) mod retokenization;
-mod rewritable;
-mod rewrite_changes;
-mod schedule_rows;
-pub(crate) mod schema;
-pub(crate) mod scoring_items;
-pub(crate) mod scoring_queue;
-pub(crate) mod search;
-pub(crate) mod service_levels;
-pub(crate) mod shards;
 pub(crate) mod snapshot;
-pub(crate) mod staging;
-pub(crate) mod state;
-pub(crate) mod statistics;
-mod tally;
 #[cfg(test)]
 mod tests;
-pub(crate) mod timeline;
-mod transaction;
-pub(crate) mod unfinished_restores;
-mod write_behind;
 pub(crate) mod write_copies;
-pub(crate) mod write_monitor;
 
 use std::io;
 use std::sync::Arc;
 
 use nilhaven_crypto::storage::StorageKeyId;
-use tokio::sync::watch;
 
-use self::directory::DataDirectory;
 use self::log::LogStore;
 use self::machine::StateMachine;
-use self::write_monitor::WriteMonitor;
-use crate::config::StoreOptions;
-use crate::error::Unavailability;
-use crate::raft_types::LogId;
-
-/// The kind of the first disk error since storage was opened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Failure {
-    /// The disk is full or failing. Its contents are still valid.
-    Unavailable,
-    /// The cause is unknown. The engine reports a corrupt table in this way if its background
-    /// compaction is the first to read it.
-    Unexplained,
-    /// The contents are invalid, or belong to a history that the group has abandoned.
-    Corrupt,
-    /// The entries up to this one could not be applied. The cause is local only if another node has applied them.
-    Inapplicable(LogId),
-}
-
-/// Invalid data that the state machine has found while it applied the entries up to `log_id`.
-#[derive(Debug, thiserror::Error)]
-#[error("cannot apply the log entries up to {log_id}: {cause}")]
-struct ApplyError {
-    log_id: LogId,
-    cause: io::Error,
-}
-
-impl Failure {
-    pub(crate) fn from_error(error: &io::Error) -> Self {
-        use io::ErrorKind::{
-            InvalidData, IsADirectory, NotADirectory, NotFound, Other, UnexpectedEof,
-        };
-        if let Some(ApplyError { log_id, .. }) =
-            error.get_ref().and_then(|inner| inner.downcast_ref())
-        {
-            return Self::Inapplicable(*log_id);
-        }
-        match error.kind() {
-            InvalidData | NotFound | UnexpectedEof | IsADirectory | NotADirectory => Self::Corrupt,
-            // No error of the operating system has this kind.
-            Other => Self::Unexplained,
-            _ => Self::Unavailable,
-        }
-    }
-}
-
-/// Runs disk operations off the store's thread, and records their first failure.
-#[derive(Clone, Default)]
-pub(crate) struct DiskExecutor {
-    failure: watch::Sender<Option<Failure>>,
-    pub writes: WriteMonitor,
-    /// Log writes wait while a test holds this lock.
-    #[cfg(test)]
-    pub log_stall_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Added to each log write.
-    #[cfg(test)]
-    pub log_write_delay: Arc<parking_lot::Mutex<Option<std::time::Duration>>>,
-}
-
-impl DiskExecutor {
-    pub(crate) async fn run<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce() -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let result =
-            tokio::task::spawn_blocking(operation)
-                .await
-                .unwrap_or_else(|error| match error.try_into_panic() {
-                    Ok(payload) => std::panic::resume_unwind(payload),
-                    Err(cancellation) => Err(io::Error::other(cancellation)),
-                });
-        result.inspect_err(|error| self.record_failure(error))
-    }
-
-    #[cfg(test)]
-    async fn inject_log_faults(&self) {
-        drop(self.log_stall_lock.lock().await);
-        let delay = *self.log_write_delay.lock();
-        if let Some(delay) = delay {
-            tokio::time::sleep(delay).await;
-        }
-    }
-
-    pub(crate) fn record_failure(&self, error: &io::Error) {
-        self.failure.send_if_modified(|failure| {
-            let is_first = failure.is_none();
-            if is_first {
-                tracing::error!(%error, "report storage failed");
-                metrics::counter!("nilhaven_store_storage_failures_total").increment(1);
-                *failure = Some(Failure::from_error(error));
-            }
-            is_first
-        });
-    }
-
-    pub(crate) fn get_failure(&self) -> Option<Failure> {
-        *self.failure.borrow()
-    }
-
-    pub(crate) async fn wait_for_failure(&self) {
-        // `self` holds a sender, so the channel cannot close.
-        let _ = self.failure.subscribe().wait_for(Option::is_some).await;
-    }
-}
-
-/// [`DiskExecutor`] has logged the cause, which is not sent to peers or clients.
-impl From<io::Error> for Unavailability {
-    fn from(_: io::Error) -> Self {
-        Self::StorageFailure
-    }
-}
+use crate::engine::directory::DataDirectory;
+use crate::engine::executor::DiskExecutor;
+use crate::types::config::StoreOptions;
 
 /// A node's open log and state machine.
 #[derive(Clone)]

@@ -3,24 +3,26 @@
 //! The index comes first, and is durable once the file `OFFER` exists. The records follow in durable
 //! segments of ascending keys, so the last key on disk is the position.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use nilhaven_index::SnapshotReceiver;
 use tempfile::TempDir;
 
-use super::directory::{DataDirectory, create_private_directory, sync_path};
-use super::engine::{convert_error, sync_database};
-use super::rewritable::{DatabaseVersion, RewritableDatabase};
 use super::snapshot::{Chunk, Cursor, SnapshotOffer, compute_key_check, decode_records};
-use super::state::{
-    BUILD_CACHE_BYTES, INDEX_DIRECTORY, RECORDS, RECORDS_DIRECTORY, STATE_KEYSPACES, State,
-    convert_index_error,
+use crate::engine::database::{convert_error, sync_database};
+use crate::engine::directory::{
+    DataDirectory, RECORDS_DIRECTORY, create_private_directory, sync_path,
 };
-use crate::codec::{decode, encode};
+use crate::engine::rewritable::{DatabaseVersion, RewritableDatabase};
+use crate::state::applied::{
+    BUILD_CACHE_BYTES, INDEX_DIRECTORY, RECORDS, STATE_KEYSPACES, State, convert_index_error,
+};
+use crate::types::codec::{decode, encode};
 
 const DIRECTORY: &str = "partial-state";
 const OFFER_FILE: &str = "OFFER";

@@ -4,20 +4,19 @@
 //! its log and state. A quarantine is redundant once the directory holds that history again. Any
 //! other may have the only copy of a write, and only an operator deletes it.
 
-use std::fs;
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 
 use super::Storage;
-use super::directory::{DataDirectory, STATE_PREFIX, sync_path};
-use super::state::RECORDS;
-use crate::raft_types::Operation;
-use crate::recovery::history::HistoryIdentity;
-use crate::write_policy::ChangedRows;
+use crate::engine::directory::{DataDirectory, STATE_PREFIX, sync_path};
+use crate::state::applied::RECORDS;
+use crate::state::operations::Operation;
+use crate::state::write_policy::ChangedRows;
+use crate::types::log_ids::HistoryIdentity;
 
-/// The [keys](super::schema) of reports, the audit log, own and matched disputes, and statistics.
+/// The [keys](crate::state::schema) of reports, the audit log, own and matched disputes, and statistics.
 const CONTENT_PREFIXES: [&[u8]; 6] = [b"r", b"j", b"wo", b"wi", b"wm", b"z"];
 const QUARANTINE: &str = "quarantine";
 const DAMAGED_FILE: &str = "DAMAGED";
@@ -205,7 +204,7 @@ mod tests {
     use tempfile::TempDir;
 
     use super::*;
-    use crate::storage::directory::sync_faults::SYNC_BUDGET;
+    use crate::engine::directory::sync_faults::SYNC_BUDGET;
     use crate::test_data::{create_entry, create_keys, create_report};
 
     /// Returns a directory with a log and a state of the history (7, 0).

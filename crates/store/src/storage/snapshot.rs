@@ -12,13 +12,14 @@ use nilhaven_crypto::storage::SearchKey;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use super::batch_sequence::SEQUENCE_PREFIX;
-use super::directory::DataDirectory;
-use super::encryption::Rows;
-use super::engine::convert_error;
-use super::rewritable::DatabaseVersion;
-use super::state::{RECORDS, State, convert_index_error};
-use crate::raft_types::{LogId, SnapshotMeta, Types};
+use crate::engine::batch_sequence::SEQUENCE_PREFIX;
+use crate::engine::database::convert_error;
+use crate::engine::directory::DataDirectory;
+use crate::engine::encryption::Rows;
+use crate::engine::rewritable::DatabaseVersion;
+use crate::state::applied::{RECORDS, State, convert_index_error};
+use crate::state::operations::{SnapshotMeta, Types};
+use crate::types::log_ids::LogId;
 
 const CHUNK_BYTES: usize = 512 << 10;
 

@@ -1,18 +1,19 @@
-//! The files of [write copies](crate::write_copies), one for each. Every method blocks.
+//! The files of [write copies](crate::replication::write_copies), one for each. Every method blocks.
 //!
 //! A file is named after the write's log ID. It has the ID of its own data key, and the encrypted operations.
 
-use std::fs;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::{fs, io};
 
 use nilhaven_crypto::storage::{Cipher, DataKeyId, KeyPurpose};
 use serde::{Deserialize, Serialize};
 
-use super::directory::{DataDirectory, create_private_directory, sync_path};
-use crate::codec::{create_corruption_error, decode, encode};
-use crate::raft_types::{LogId, Operation, create_log_id};
+use crate::engine::directory::{DataDirectory, create_private_directory, sync_path};
+use crate::state::operations::Operation;
+use crate::types::codec::{create_corruption_error, decode, encode};
+use crate::types::log_ids::{LogId, create_log_id};
 
 const DIRECTORY: &str = "write-copies";
 /// Each file has its own key.

@@ -155,7 +155,7 @@ fn every_route_that_can_write_has_a_step() {
 /// The store's `Operation` is private, but the compiler keeps its policy table complete.
 #[test]
 fn every_operation_of_the_store_has_a_step() {
-    let source = include_str!("../../../../store/src/write_policy.rs");
+    let source = include_str!("../../../../store/src/state/write_policy.rs");
     let variants = source
         .split(|character: char| !character.is_alphanumeric() && character != ':')
         .filter(|word| {

@@ -4,11 +4,11 @@ use nilhaven_crypto::Token;
 use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
-use crate::config::StoreOptions;
-use crate::raft_types::{Operation, Outcome};
-use crate::report::SaveOutcome::{Conflict, Duplicate};
-use crate::storage::transaction::Transaction;
+use crate::state::operations::{Operation, Outcome};
+use crate::state::transaction::Transaction;
 use crate::test_data::{create_entry, create_report};
+use crate::types::config::StoreOptions;
+use crate::types::report::SaveOutcome::{Conflict, Duplicate};
 
 #[tokio::test]
 async fn retokenization_of_an_earlier_revision_does_not_undo_an_amendment_which_needs_an_erasure() {

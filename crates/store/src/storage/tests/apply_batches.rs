@@ -5,11 +5,11 @@ use openraft::RaftLogReader;
 use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
-use crate::codec::encode;
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, Operation};
+use crate::state::operations::{Entry, Operation};
 use crate::storage::log::MAX_APPLY_BATCH_BYTES;
 use crate::test_data::{create_entry, create_report};
+use crate::types::codec::encode;
+use crate::types::config::StoreOptions;
 
 #[tokio::test]
 async fn large_batch_is_loaded_in_part_and_applied_whole() {

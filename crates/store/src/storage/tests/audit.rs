@@ -4,11 +4,11 @@ use nilhaven_api::{AuditPosition, AuditQuery};
 use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
-use crate::storage::audit::{AuditRecord, AuditRequest};
-use crate::storage::state::State;
+use crate::state::applied::State;
+use crate::state::audit::log::{AuditRecord, AuditRequest};
+use crate::state::operations::Operation;
 use crate::test_data::create_entry;
+use crate::types::config::StoreOptions;
 
 fn create_record(node: u8) -> AuditRecord {
     AuditRecord {

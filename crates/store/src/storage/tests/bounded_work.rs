@@ -3,21 +3,22 @@
 use nilhaven_api::{Category, PaymentOutcome, StatisticsRow};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::json;
 use tempfile::TempDir;
 
 use super::reference::DAY_MS;
 use super::{apply_entries, open_storage};
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
-use crate::report::StoredReport;
+use crate::state::applied::RECORDS;
+use crate::state::expiry::report_age::MaxReportAge;
+use crate::state::operations::Operation;
+use crate::state::schema::{Progress, SCHEDULE_PREFIX, SCHEDULED_REPORT_PREFIX};
+use crate::state::transaction::Transaction;
 use crate::storage::Storage;
-use crate::storage::report_age::MaxReportAge;
-use crate::storage::schema::{Progress, SCHEDULE_PREFIX, SCHEDULED_REPORT_PREFIX};
-use crate::storage::state::RECORDS;
-use crate::storage::transaction::Transaction;
 use crate::test_data::{create_entry, create_report};
+use crate::types::config::StoreOptions;
+use crate::types::report::StoredReport;
 
 const NOW_MS: i64 = 1_000 * DAY_MS;
 

@@ -7,18 +7,19 @@ use nilhaven_crypto::{Token, TokenHash};
 use nilhaven_index::Features;
 use nilhaven_scoring::{ScorerConfig, ScorerSettings};
 use nilhaven_standby::DayLevels;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use super::reference::DAY_MS;
 use super::{apply_entries, open_storage};
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
-use crate::report::StoredReport;
-use crate::storage::report_age::MaxReportAge;
-use crate::storage::shards::BUCKET_COUNT;
-use crate::storage::state::State;
+use crate::state::applied::State;
+use crate::state::expiry::report_age::MaxReportAge;
+use crate::state::operations::Operation;
+use crate::state::standby::shards::BUCKET_COUNT;
 use crate::test_data::{create_entry, create_report};
+use crate::types::config::StoreOptions;
+use crate::types::report::StoredReport;
 
 const TOKEN_COUNT: u8 = 16;
 /// Every time in this test is a multiple of this.

@@ -8,12 +8,13 @@ use tempfile::TempDir;
 
 use super::formats::assert_corrupt;
 use super::{apply_entries, open_storage};
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
-use crate::storage::schema::create_report_key;
-use crate::storage::state::RECORDS;
-use crate::storage::{Failure, Storage};
+use crate::engine::executor::Failure;
+use crate::state::applied::RECORDS;
+use crate::state::operations::Operation;
+use crate::state::schema::create_report_key;
+use crate::storage::Storage;
 use crate::test_data::{create_entry, create_report};
+use crate::types::config::StoreOptions;
 
 const DATABASES: [&str; 2] = ["log", "state-0/records"];
 /// The last bytes of each batch in a journal.
@@ -149,7 +150,7 @@ async fn lost_vote_before_later_entries_is_corrupt() {
 
     let directory = create_directory(0).await;
     let mut storage = open_default_storage(&directory).await;
-    let vote = crate::raft_types::Vote::new(9, Default::default());
+    let vote = crate::types::log_ids::Vote::new(9, Default::default());
     storage.log.save_vote(&vote).await.unwrap();
     let entry = create_entry(5, None, Vec::new());
     storage.log.append_and_sync(entry).await.unwrap();
@@ -225,7 +226,7 @@ async fn table_shorter_than_its_trailer_is_corrupt() {
 
 #[tokio::test]
 async fn verification_after_a_poisoned_engine_finds_a_corrupt_block() {
-    let poisoned = crate::storage::engine::convert_error(fjall::Error::Poisoned);
+    let poisoned = crate::engine::database::convert_error(fjall::Error::Poisoned);
     assert_eq!(Failure::from_error(&poisoned), Failure::Unexplained);
 
     let directory = TempDir::new().unwrap();

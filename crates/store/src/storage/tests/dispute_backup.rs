@@ -1,18 +1,19 @@
 //! Disputes in backups.
 
-use nilhaven_api::Decision::{self, *};
+use nilhaven_api::Decision;
+use nilhaven_api::Decision::*;
 use nilhaven_scoring::ScorerSettings;
 
 use super::disputes::{
     DAY_MS, Machine, NOW_MS, TOKEN, create_amendment, create_dispute, create_receipt,
 };
-use crate::codec::encode;
-use crate::raft_types::{Operation, Outcome};
-use crate::report::{ReportRecord, RetractOutcome};
-use crate::storage::dispute_backup::BackupPosition;
-use crate::storage::dispute_decisions::MatchedDispute;
-use crate::storage::disputes::{DisputeChange, OwnDispute, Receipt, Table};
+use crate::state::disputes::backup::BackupPosition;
+use crate::state::disputes::decisions::MatchedDispute;
+use crate::state::disputes::rows::{DisputeChange, OwnDispute, Receipt, Table};
+use crate::state::operations::{Operation, Outcome};
 use crate::test_data::{create_report, hash_identifier};
+use crate::types::codec::encode;
+use crate::types::report::{ReportRecord, RetractOutcome};
 
 impl Machine {
     pub(super) fn back_up_reports(&self) -> Vec<Operation> {

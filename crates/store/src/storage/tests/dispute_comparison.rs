@@ -3,8 +3,8 @@
 use nilhaven_api::Decision;
 
 use super::disputes::{Machine, NOW_MS, create_dispute};
-use crate::raft_types::Operation;
-use crate::storage::disputes::DisputeChange;
+use crate::state::disputes::rows::DisputeChange;
+use crate::state::operations::Operation;
 use crate::test_data::create_report;
 
 #[tokio::test]

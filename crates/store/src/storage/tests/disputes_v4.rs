@@ -1,18 +1,18 @@
 //! The disputes of release 0.6.0, in its log entries, rows and backups, and their migration.
 
-use nilhaven_api::Decision::{self, *};
-use nilhaven_api::DisputeCount;
+use nilhaven_api::Decision::*;
+use nilhaven_api::{Decision, DisputeCount};
 use nilhaven_crypto::Token;
 use nilhaven_disputes::NoticeId;
 
 use super::disputes::{EXPIRY_MS, Machine, NOW_MS, TOKEN, create_amendment, create_receipt};
-use crate::codec::{decode, encode};
-use crate::raft_types::{Operation, Outcome};
-use crate::report::{ReportState, SaveOutcome};
-use crate::storage::dispute_backup::SavedDispute;
-use crate::storage::disputes::{DisputeChange, OwnDispute, Receipt, Table};
-use crate::storage::disputes_v4::MatchedDisputeV4;
+use crate::state::disputes::backup::SavedDispute;
+use crate::state::disputes::rows::{DisputeChange, OwnDispute, Receipt, Table};
+use crate::state::disputes::version_4::MatchedDisputeV4;
+use crate::state::operations::{Operation, Outcome};
 use crate::test_data::create_report;
+use crate::types::codec::{decode, encode};
+use crate::types::report::{ReportState, SaveOutcome};
 
 const LIVE: (ReportState, Option<i64>) = (ReportState::Live, EXPIRY_MS);
 
@@ -39,7 +39,7 @@ impl Machine {
     }
 
     /// Lists the records without their provenance, which a backup of release 0.6.0 lacks.
-    fn list_contents(&self) -> Vec<crate::report::ReportRecord> {
+    fn list_contents(&self) -> Vec<crate::types::report::ReportRecord> {
         let mut records = self.list_records();
         (records.iter_mut()).for_each(|record| record.provenance = Default::default());
         records

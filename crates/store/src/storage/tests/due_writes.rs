@@ -3,8 +3,8 @@
 use nilhaven_api::Decision;
 
 use super::disputes::{DAY_MS, Machine, NOW_MS};
-use crate::raft_types::Operation;
-use crate::storage::expiry::MAX_REPORTS_PER_UPDATE;
+use crate::state::expiry::cursor::MAX_REPORTS_PER_UPDATE;
+use crate::state::operations::Operation;
 use crate::test_data::create_report;
 
 /// Returns a store with the reports `a` and `b`, whose cursor needs five more entries to pass midnight.

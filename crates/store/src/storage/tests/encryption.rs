@@ -16,14 +16,15 @@ use super::erasure::find_files;
 use super::formats::{assert_corrupt, unpack_fixture};
 use super::version_4::pack_directory;
 use super::{apply_entries, open_storage, open_with_keys};
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
-use crate::storage::directory::DataDirectory;
-use crate::storage::schema::create_report_key;
+use crate::engine::directory::DataDirectory;
+use crate::engine::executor::Failure;
+use crate::state::applied::RECORDS;
+use crate::state::operations::Operation;
+use crate::state::schema::create_report_key;
+use crate::storage::Storage;
 use crate::storage::snapshot::SnapshotData;
-use crate::storage::state::RECORDS;
-use crate::storage::{Failure, Storage};
 use crate::test_data::{create_entry, create_keys, create_report};
+use crate::types::config::StoreOptions;
 
 const PLAINTEXT_FIXTURES: [&[u8]; 3] = [
     include_bytes!("../../../tests/fixtures/data-directory-v1.postcard"),

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use nilhaven_crypto::Token;
 
+use crate::engine::rewritable::FULL_DISK_FILE;
 use crate::harness::*;
-use crate::storage::rewritable::FULL_DISK_FILE;
 use crate::test_data::create_plaintext_keys;
 use crate::{RetractOutcome, SaveOutcome, StoredReport};
 

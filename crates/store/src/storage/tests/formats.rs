@@ -12,22 +12,23 @@ use proptest::prelude::*;
 use tempfile::TempDir;
 
 use super::{apply_entries, open_storage, open_with_keys};
-use crate::codec::{decode, encode};
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, Operation, SnapshotMeta};
-use crate::report::ReportState;
-use crate::storage::directory::DataDirectory;
+use crate::engine::directory::DataDirectory;
+use crate::engine::executor::Failure;
+use crate::state::applied::RECORDS;
+use crate::state::operations::{Entry, Operation, SnapshotMeta};
+use crate::state::schema::{ExpiryEntry, Record};
+use crate::state::scoring::service_levels::ServiceReply;
+use crate::state::standby::shards::BUCKET_COUNT;
+use crate::storage::Storage;
 use crate::storage::migration::migrate_directory;
-use crate::storage::schema::{ExpiryEntry, Record};
-use crate::storage::service_levels::ServiceReply;
-use crate::storage::shards::BUCKET_COUNT;
 use crate::storage::snapshot::{Chunk, Cursor, SnapshotData, SnapshotOffer};
-use crate::storage::state::RECORDS;
-use crate::storage::{Failure, Storage};
 use crate::test_data::{
     convert_to_legacy, create_entry, create_keys, create_plaintext_keys, create_report,
     hash_identifier, mutate_bytes,
 };
+use crate::types::codec::{decode, encode};
+use crate::types::config::StoreOptions;
+use crate::types::report::ReportState;
 
 /// A data directory that has logged and applied [`create_fixture_entries`], as a map from each
 /// relative path to the file's contents, or to `None` for a directory.

@@ -1,8 +1,8 @@
 //! A log entry that one replica or every replica cannot apply.
 
 use crate::harness::{Group, create_report, wait_until};
-use crate::storage::schema::create_report_key;
-use crate::storage::state::RECORDS;
+use crate::state::applied::RECORDS;
+use crate::state::schema::create_report_key;
 
 /// Makes a save of the report `bad` fail on `node`.
 fn write_undecodable_row(group: &Group, node: usize) {

@@ -6,13 +6,13 @@ use nilhaven_index::Features;
 use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
-use crate::report::StoredReport;
+use crate::state::applied::RECORDS;
+use crate::state::operations::Operation;
 use crate::storage::Storage;
 use crate::storage::initial::stream_initial_state;
-use crate::storage::state::RECORDS;
 use crate::test_data::{create_entry, create_keys, create_report};
+use crate::types::config::StoreOptions;
+use crate::types::report::StoredReport;
 
 const FIRST_EXPIRY_MS: i64 = 1_800_000_000_000;
 

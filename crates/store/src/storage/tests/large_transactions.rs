@@ -7,12 +7,12 @@ use proptest::prelude::*;
 use tempfile::TempDir;
 
 use super::reference::{DAY_MS, generate_operation};
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, Outcome};
-use crate::storage::batch_sequence::SEQUENCE_PREFIX;
-use crate::storage::state::{RECORDS, State};
-use crate::storage::transaction::Transaction;
+use crate::engine::batch_sequence::SEQUENCE_PREFIX;
+use crate::state::applied::{RECORDS, State};
+use crate::state::operations::{Entry, Outcome};
+use crate::state::transaction::Transaction;
 use crate::test_data::{create_entry, create_keys};
+use crate::types::config::StoreOptions;
 
 const ENTRY_OPERATIONS: usize = 20;
 const LARGE_TRANSACTION_ENTRIES: usize = 25;

@@ -8,12 +8,12 @@ use tempfile::TempDir;
 
 use super::formats::unpack_fixture;
 use super::{apply_entries, open_storage};
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, Operation};
+use crate::state::operations::{Entry, Operation};
+use crate::state::reports::amendment::ChecksumRow;
+use crate::state::schema::create_checksum_key;
 use crate::storage::Storage;
-use crate::storage::amendment::ChecksumRow;
-use crate::storage::schema::create_checksum_key;
 use crate::test_data::{convert_to_legacy, create_entry, create_report, hash_identifier};
+use crate::types::config::StoreOptions;
 
 const VERSION_4_FIXTURE: &[u8] =
     include_bytes!("../../../tests/fixtures/data-directory-v4.postcard");

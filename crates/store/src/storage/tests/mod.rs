@@ -41,13 +41,15 @@ use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use tempfile::TempDir;
 
-use super::directory::DataDirectory;
+use super::Storage;
 use super::log::LogStore;
 use super::machine::StateMachine;
-use super::{DiskExecutor, Failure, Storage};
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, Operation, RaftId, Types, create_log_id};
+use crate::engine::directory::DataDirectory;
+use crate::engine::executor::{DiskExecutor, Failure};
+use crate::state::operations::{Entry, Operation, Types};
 use crate::test_data::{create_entry, create_keys, create_report};
+use crate::types::config::StoreOptions;
+use crate::types::log_ids::{RaftId, create_log_id};
 
 async fn open_storage(path: &Path, options: &StoreOptions) -> io::Result<Storage> {
     open_with_keys(path, options, create_keys()).await

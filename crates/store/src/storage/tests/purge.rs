@@ -3,10 +3,10 @@
 use nilhaven_api::Decision;
 
 use super::disputes::{Machine, NOW_MS};
-use crate::raft_types::{Operation, Outcome};
-use crate::report::{ReportState, RetractOutcome, StoredReport};
+use crate::replication::write_copies::select_copy_operations;
+use crate::state::operations::{Operation, Outcome};
 use crate::test_data::create_report;
-use crate::write_copies::select_copy_operations;
+use crate::types::report::{ReportState, RetractOutcome, StoredReport};
 
 const PAST_MS: i64 = NOW_MS - 1000;
 const SKIPPED: Outcome = Outcome::Applied(false);
@@ -65,7 +65,7 @@ async fn purge_skips_a_suspended_report_until_the_dispute_is_decided() {
 #[tokio::test]
 async fn write_copy_keeps_an_applied_purge_with_its_precondition() {
     let directory = tempfile::TempDir::new().unwrap();
-    let storage = super::open_storage(directory.path(), &Default::default()).await;
+    let storage = crate::storage::tests::open_storage(directory.path(), &Default::default()).await;
     let state = storage.unwrap().machine.get_current().state;
     let operations = [create_purge(1, PAST_MS), create_purge(2, PAST_MS)];
     let outcomes = [SKIPPED, Outcome::Retract(RetractOutcome::Retracted)];

@@ -4,11 +4,11 @@ use nilhaven_api::limits::MAX_RECENT_REPORTS;
 use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
-use crate::codec::encode;
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
-use crate::storage::state::State;
+use crate::state::applied::State;
+use crate::state::operations::Operation;
 use crate::test_data::{create_entry, create_report};
+use crate::types::codec::encode;
+use crate::types::config::StoreOptions;
 
 fn create_save(number: u64) -> Operation {
     Operation::Save(create_report(&number.to_string(), &[number as u8]))

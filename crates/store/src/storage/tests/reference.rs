@@ -12,13 +12,13 @@ use proptest::prelude::*;
 use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
-use crate::codec::encode;
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
-use crate::report::{ReportState, StoredReport};
+use crate::state::operations::Operation;
+use crate::state::scoring::tally::Tally;
 use crate::storage::Storage;
-use crate::storage::tally::Tally;
 use crate::test_data::{create_entry, create_report};
+use crate::types::codec::encode;
+use crate::types::config::StoreOptions;
+use crate::types::report::{ReportState, StoredReport};
 
 pub(super) const DAY_MS: i64 = 86_400_000;
 const TOKEN_COUNT: u8 = 4;

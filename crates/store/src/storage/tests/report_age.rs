@@ -5,12 +5,12 @@ use tempfile::TempDir;
 
 use super::reference::DAY_MS;
 use super::{apply_entries, open_storage};
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
+use crate::state::expiry::report_age::MaxReportAge;
+use crate::state::operations::Operation;
+use crate::state::schema::create_aged_levels_key;
 use crate::storage::Storage;
-use crate::storage::report_age::MaxReportAge;
-use crate::storage::schema::create_aged_levels_key;
 use crate::test_data::{create_entry, create_report, hash_identifier};
+use crate::types::config::StoreOptions;
 
 const TODAY: i64 = 1_000;
 

@@ -8,10 +8,10 @@ use itertools::Itertools;
 use nilhaven_api::{LevelChange, PurgeOrder, ReportDifference};
 
 use super::disputes::{Machine, NOW_MS};
-use crate::raft_types::{Operation, Outcome};
-use crate::report::{ReportRecord, SaveOutcome, StoredReport};
-use crate::storage::restored_reports::RestoredReport;
+use crate::state::operations::{Operation, Outcome};
+use crate::state::reports::restore::RestoredReport;
 use crate::test_data::create_report;
+use crate::types::report::{ReportRecord, SaveOutcome, StoredReport};
 
 /// The number of steps before the last restore.
 const STEP_COUNT: usize = 7;

@@ -3,10 +3,10 @@
 use nilhaven_api::{LevelChange, PurgedRevision};
 
 use super::disputes::{Machine, NOW_MS};
-use crate::raft_types::{Operation, Outcome};
-use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
-use crate::storage::restored_reports::RestoredReport;
+use crate::state::operations::{Operation, Outcome};
+use crate::state::reports::restore::RestoredReport;
 use crate::test_data::create_report;
+use crate::types::report::{RetractOutcome, SaveOutcome, StoredReport};
 
 const PAST_MS: i64 = NOW_MS - 1000;
 

@@ -8,15 +8,15 @@ use tempfile::TempDir;
 
 use super::formats::unpack_fixture;
 use super::{apply_entries, open_storage};
-use crate::codec::encode;
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, Operation};
-use crate::storage::schema::create_former_tokens_key;
-use crate::storage::scoring_items::ScoringBatch;
-use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
-use crate::storage::service_levels::ServiceReply;
-use crate::storage::state::State;
+use crate::state::applied::State;
+use crate::state::operations::{Entry, Operation};
+use crate::state::schema::create_former_tokens_key;
+use crate::state::scoring::items::ScoringBatch;
+use crate::state::scoring::queue::{Answer, AnswerBatch, AnswerOutcome};
+use crate::state::scoring::service_levels::ServiceReply;
 use crate::test_data::{convert_to_legacy, create_entry, create_report, hash_identifier};
+use crate::types::codec::encode;
+use crate::types::config::StoreOptions;
 
 /// A data directory that has logged and applied [`create_fixture_entries`].
 const FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/data-directory-v3.postcard");

@@ -6,10 +6,10 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use super::{apply_entries, open_storage};
-use crate::codec::{decode, encode};
-use crate::config::StoreOptions;
-use crate::raft_types::Operation;
+use crate::state::operations::Operation;
 use crate::test_data::create_entry;
+use crate::types::codec::{decode, encode};
+use crate::types::config::StoreOptions;
 
 const QUERY_DAY: u32 = 20_095;
 

@@ -12,13 +12,13 @@ use tempfile::TempDir;
 use super::formats::unpack_fixture;
 use super::service_floor::look_up_levels;
 use super::{apply_entries, open_storage};
-use crate::codec::encode;
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, Operation};
-use crate::report::StoredReport;
-use crate::rescoring::queue_row::LANE_COUNT;
-use crate::storage::scoring_queue::{Answer, AnswerBatch, AnswerOutcome};
+use crate::state::operations::{Entry, Operation};
+use crate::state::scoring::queue::{Answer, AnswerBatch, AnswerOutcome};
+use crate::state::scoring::queue_row::LANE_COUNT;
 use crate::test_data::{convert_to_legacy, create_entry, create_report, hash_identifier};
+use crate::types::codec::encode;
+use crate::types::config::StoreOptions;
+use crate::types::report::StoredReport;
 
 /// A data directory that has logged and applied [`create_fixture_entries`].
 const FIXTURE_PATH: &str = concat!(

@@ -12,13 +12,13 @@ use super::disputes::{Machine, NOW_MS, TOKEN, create_receipt};
 use super::formats::unpack_fixture;
 use super::version_4::pack_directory;
 use super::{apply_entries, open_storage};
-use crate::codec::{decode, encode};
-use crate::config::StoreOptions;
-use crate::raft_types::{Entry, Operation};
-use crate::storage::dispute_backup::BackupPosition;
-use crate::storage::dispute_links::{Search, SearchProgress};
-use crate::storage::disputes::{DisputeChange, Table};
+use crate::state::disputes::backup::BackupPosition;
+use crate::state::disputes::links::{Search, SearchProgress};
+use crate::state::disputes::rows::{DisputeChange, Table};
+use crate::state::operations::{Entry, Operation};
 use crate::test_data::{create_entry, create_report};
+use crate::types::codec::{decode, encode};
+use crate::types::config::StoreOptions;
 
 /// A data directory that has logged and applied [`create_fixture_entries`]. `UPDATE_FIXTURES=1` rewrites it.
 const FIXTURE_PATH: &str = concat!(

@@ -1,0 +1,10 @@
+//! Communication between the store nodes of one member.
+
+pub(crate) mod links;
+pub(crate) mod messages;
+pub(crate) mod raft_client;
+mod routes;
+pub(crate) mod snapshot_receiver;
+pub(crate) mod snapshot_sender;
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,4 @@
+//! The published standby shards, and the reports that are staged for their rebuild.
+
+pub(crate) mod shards;
+pub(crate) mod staging;
