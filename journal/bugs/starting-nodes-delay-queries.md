@@ -60,3 +60,11 @@ Most losses of the new build's first two runs were in seconds without a start.
   and takes the simulator's high load to its limit of .995 on 48 seeds. But the overload with retries then answered 0.11% late against a limit of 0.1%, so it was not kept. One of the three runs above had such refusals with it too.
   The next attempt is to apply it only when there has been no window for 2 s.
 - **38,000 queries/s are still refused in part.**
+
+## The idle priority was removed after 0.7.0
+
+Its only evidence was the table above: single runs, with all nodes on one machine and in one control group. A production node has its own machine, where it has no neighbour to protect, and it gained nothing there by design.
+It caused three faults. With `Nice=-20`, the permission probe was clamped and so succeeded, and 20 of 21 threads stayed at `SCHED_IDLE`. `keys.command` inherited the policy and kept it, so a command of 0.5 s
+exceeded its 30 s on a core that became busy, and the node exited. And a node served for up to 1.2 s with threads that any process could starve.
+
+Repairing the probe and resetting the child's policy would have kept 126 lines for a benchmark's layout. **Cost:** on a shared machine, `faults.toml` can again lose the queries of the table's row "a short time slice only for query threads". That was not measured again.

@@ -1,6 +1,7 @@
 """A node that requires client certificates, from a CA and with revocations that OpenSSL writes."""
 
 import contextlib
+import functools
 import os
 import re
 import signal
@@ -21,6 +22,13 @@ certificate = "{directory}/server.pem"
 private_key = "{directory}/server.key"
 client_ca = "{directory}/client-ca.pem"
 client_crl = "{directory}/crl.pem"
+"""
+OIDC_SETTINGS = """
+[http.oidc]
+issuer = "https://127.0.0.1:1"
+audience = "api"
+ca_file = "provider.pem"
+roles.analyst = ["read"]
 """
 CA_SETTINGS = """
 [ca]
@@ -126,8 +134,7 @@ def test_request_needs_both_a_certificate_and_a_token(node, directory):
 
 def test_rejected_certificate_is_counted(node, directory):
     def get_rejection_count():
-        text = requests.get(f"{node.url}/metrics", verify=directory / "ca.pem", timeout=30).text
-        return int(text.split("\nnilhaven_http_client_certificates_rejected_total ")[1].split()[0])
+        return read_metric(node, directory, "client_certificates_rejected_total")
 
     initial_count = get_rejection_count()
     assert not is_accepted(connect(node, directory, "self-signed"))
@@ -176,13 +183,7 @@ def test_handshake_names_the_cas_in_use(node, directory):
 
 
 def test_only_sighup_removes_a_revocation_list(node, directory):
-    def is_name_accepted(name):
-        with contextlib.suppress(requests.RequestException):
-            files = (directory / f"{name}.pem", directory / f"{name}.key")
-            headers = {"Authorization": f"Bearer {node.token}"}
-            url, ca_file = f"{node.url}/v1/status", directory / "ca.pem"
-            return requests.get(url, cert=files, headers=headers, verify=ca_file, timeout=30).ok
-
+    is_trusted = functools.partial(is_name_accepted, node, directory)
     for name in ["first", "second"]:
         create_certificate(directory, name, ISSUED_LEAF)
     run_openssl(directory, f"{CA_COMMAND} -gencrl -out old-crl.pem")
@@ -191,13 +192,125 @@ def test_only_sighup_removes_a_revocation_list(node, directory):
             run_openssl(directory, f"{CA_COMMAND} -revoke {name}.pem")
             run_openssl(directory, f"{CA_COMMAND} -gencrl -out {name}-crl.pem")
     concatenate_files(directory, "crl.pem", ["old-crl.pem", "second-crl.pem"])
-    wait_until(lambda: is_name_accepted("first") and not is_name_accepted("second"))
+    wait_until(lambda: is_trusted("first") and not is_trusted("second"))
     concatenate_files(directory, "crl.pem", ["first-crl.pem"])
-    wait_until(lambda: not is_name_accepted("first"))
-    assert not is_name_accepted("second")
-    assert is_name_accepted("client")
+    wait_until(lambda: not is_trusted("first"))
+    assert not is_trusted("second")
+    assert is_trusted("client")
     os.kill(node.pid, signal.SIGHUP)
-    wait_until(lambda: is_name_accepted("second"))
+    wait_until(lambda: is_trusted("second"))
+
+
+def is_name_accepted(node, directory, name):
+    with contextlib.suppress(requests.RequestException):
+        files = (directory / f"{name}.pem", directory / f"{name}.key")
+        headers = {"Authorization": f"Bearer {node.token}"}
+        url, ca_file = f"{node.url}/v1/status", directory / "ca.pem"
+        return requests.get(url, cert=files, headers=headers, verify=ca_file, timeout=30).ok
+
+
+def read_metric(node, directory, name):
+    text = requests.get(f"{node.url}/metrics", verify=directory / "ca.pem", timeout=30).text
+    return float(text.split(f"\nnilhaven_http_{name} ")[1].split()[0])
+
+
+def run_config_check(node, *options):
+    command = [os.environ["NILHAVEN_BINARY"], "config", "check", "--config", node.config]
+    return subprocess.run([*command, *options], capture_output=True, text=True)
+
+
+def test_list_of_the_new_key_revokes_after_a_rekey(node, directory):
+    def has_failed():
+        return read_metric(node, directory, "tls_reload_failed") == 1
+
+    create_certificate(directory, "before-rekey", ISSUED_LEAF)
+    run_openssl(directory, f"{NEW_CERTIFICATE} -subj /CN=ca -out new-ca.pem -keyout new-ca.key")
+    new_ca_command = "ca -config ca.conf -cert new-ca.pem -keyfile new-ca.key"
+    with restore_file(directory / "crl.pem"), restore_file(directory / "client-ca.pem"):
+        run_openssl(directory, f"{CA_COMMAND} -revoke before-rekey.pem")
+        run_openssl(directory, f"{new_ca_command} -gencrl -out crl.pem")
+        wait_until(has_failed)
+        assert "the CA's new certificate" in run_config_check(node).stderr
+        assert not is_name_accepted(node, directory, "before-rekey")
+        assert is_name_accepted(node, directory, "client")
+
+        concatenate_files(directory, "client-ca.pem", ["ca.pem", "new-ca.pem"])
+        os.kill(node.pid, signal.SIGHUP)
+        wait_until(lambda: not has_failed())
+        assert run_config_check(node).returncode == 0
+        assert not is_name_accepted(node, directory, "before-rekey")
+        assert is_name_accepted(node, directory, "client")
+
+
+def test_distribution_point_may_be_a_directory_name(node, directory):
+    points = "".join(
+        f"[point{number}]\nfullname = dirName:name{number}\n[name{number}]\nCN = CRL{number}\n"
+        f"[leaf{number}]\ncrlDistributionPoints = point{number}\n"
+        for number in (1, 2)
+    )
+    scope = "[scope]\nissuingDistributionPoint = critical, @point1\n"
+    (directory / "points.conf").write_text(CA_SETTINGS + points + scope)
+    for number in (1, 2):
+        options = f"{ISSUED_LEAF} -config points.conf -extensions leaf{number}"
+        create_certificate(directory, f"partition-{number}", options)
+    with restore_file(directory / "crl.pem"):
+        command = CA_COMMAND.replace("ca.conf", "points.conf")
+        run_openssl(directory, f"{command} -gencrl -crlexts scope -out crl.pem")
+        os.kill(node.pid, signal.SIGHUP)
+        wait_until(lambda: not is_name_accepted(node, directory, "partition-2"))
+        assert is_name_accepted(node, directory, "partition-1")
+
+
+@pytest.mark.parametrize(
+    ("key", "digest", "expected_cause"),
+    [
+        ("ec -pkeyopt ec_paramgen_curve:P-521", "sha256", "client_ca.*CN=other.*its key is not"),
+        ("rsa:1024", "sha256", "client_ca.*CN=other.*its key is not"),
+        ("ec -pkeyopt ec_paramgen_curve:P-384", "sha512", "client_crl.*CN=other.*algorithm"),
+        ("rsa:2048", "sha1", "client_crl.*CN=other.*algorithm"),
+        ("rsa:2048", "sha512", None),
+        ("ed25519", "default", None),
+    ],
+)
+def test_config_check_refuses_an_unusable_ca(node, directory, key, digest, expected_cause):
+    files = "-subj /CN=other -out other.pem -keyout other.key"
+    run_openssl(directory, f"req -x509 -newkey {key} -noenc -days 2 {files}")
+    command = "ca -config ca.conf -cert other.pem -keyfile other.key"
+    run_openssl(directory, f"{command} -gencrl -md {digest} -out other-crl.pem")
+    create_certificate(directory, "of-other", f"{LEAF} -CA other.pem -CAkey other.key")
+    with restore_file(directory / "crl.pem"), restore_file(directory / "client-ca.pem"):
+        concatenate_files(directory, "crl.pem", ["crl.pem", "other-crl.pem"])
+        concatenate_files(directory, "client-ca.pem", ["ca.pem", "other.pem"])
+        os.kill(node.pid, signal.SIGHUP)
+        for result in [run_config_check(node), run_config_check(node, "--reload")]:
+            assert (result.returncode != 0) == bool(expected_cause), result.stderr
+            assert re.search(expected_cause or "", result.stderr)
+        if expected_cause:
+            wait_until(lambda: read_metric(node, directory, "tls_reload_failed") == 1)
+            assert not is_name_accepted(node, directory, "of-other")
+        else:
+            wait_until(lambda: is_name_accepted(node, directory, "of-other"))
+        assert is_name_accepted(node, directory, "client")
+    os.kill(node.pid, signal.SIGHUP)
+    wait_until(lambda: read_metric(node, directory, "tls_reload_failed") == 0)
+    wait_until(lambda: not is_name_accepted(node, directory, "of-other"))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_cause"),
+    [
+        ("[keys]\n", '[keys]\ncommand = ["false"]\n', "keys.command"),
+        ("[http.tls]\n", f"{OIDC_SETTINGS}[http.tls]\n", "no CA is usable"),
+    ],
+)
+def test_reload_needs_only_the_tls_files(node, directory, old, new, expected_cause):
+    files = f"-subj /CN=provider -out {node.config.parent}/provider.pem -keyout provider.key"
+    run_openssl(directory, f"{NEW_CERTIFICATE.replace('P-256', 'P-521')} {files}")
+    with restore_file(node.config):
+        node.config.write_text(node.config.read_text().replace(old, new))
+        result = run_config_check(node)
+        assert result.returncode != 0 and expected_cause in result.stderr
+        assert run_config_check(node, "--reload").returncode == 0
 
 
 def fetch_server_certificate(node):

@@ -1,7 +1,12 @@
 //! The period in which a certificate is accepted, and the warnings before its end.
 
+use std::cmp::Reverse;
+use std::slice::from_ref;
+
 use jiff::{SignedDuration, Timestamp};
 use nilhaven_transport::CertificateDer;
+
+use crate::ConfigError;
 
 /// The alert `NilhavenCertificateExpiring` has the same threshold.
 const WARNING_PERIOD: SignedDuration = SignedDuration::from_hours(14 * 24);
@@ -45,23 +50,30 @@ impl CertificateValidity {
         }
     }
 
-    /// Returns the validity of a server's leaf, and of the certificate of its issuer that expires last.
-    /// A client may trust that issuer's own issuer, so the rest of `chain` can be unused (RFC 8446, section 4.4.2).
+    /// Returns the validity of a server's leaf and its issuer, outside which no client accepts `chain`.
+    /// A client may trust that issuer's own issuer, so the rest can be unused (RFC 8446, section 4.4.2).
+    fn from_leaf_and_issuer(chain: &[CertificateDer]) -> Self {
+        let path = find_server_path(chain);
+        Self::from_chain(&path[..path.len().min(2)])
+    }
+
+    /// Returns the validity of a server's `chain` for a client that trusts only the root at its top.
     pub fn from_server_chain(chain: &[CertificateDer]) -> Self {
-        let Some((leaf, others)) = chain.split_first() else {
-            return Self::from_chain(chain);
-        };
-        let parse_names = |der: &CertificateDer| {
-            let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
-            Some([certificate.subject(), certificate.issuer()].map(|name| name.as_raw().to_vec()))
-        };
-        let issuer_name = parse_names(leaf).map(|[_, issuer]| issuer);
-        let issuers = others
-            .iter()
-            .filter(|der| parse_names(der).map(|[subject, _]| subject) == issuer_name);
-        (issuers.map(|issuer| Self::from_chain(&[leaf.clone(), issuer.clone()])))
-            .max_by_key(|validity| (validity.not_after, std::cmp::Reverse(validity.not_before)))
-            .unwrap_or_else(|| Self::from_chain(std::slice::from_ref(leaf)))
+        Self::from_chain(&find_server_path(chain))
+    }
+
+    /// Fails unless some client can accept a server's `chain` at `now`.
+    pub fn check_server_chain(chain: &[CertificateDer], now: Timestamp) -> Result<(), ConfigError> {
+        let validity = Self::from_leaf_and_issuer(chain);
+        if validity.contains(now) {
+            return Ok(());
+        }
+        let (start, end) = (validity.not_before, validity.not_after);
+        let reason = format!("it is valid only from {start} to {end}");
+        Err(ConfigError::describe_setting(
+            "http.tls.certificate",
+            reason,
+        ))
     }
 
     /// Returns whether clients accept the chain at `now`.
@@ -76,18 +88,45 @@ impl CertificateValidity {
             not_after,
         } = self;
         let condition = if now > not_after {
-            format!("expired at {not_after}, so clients cannot connect")
+            format!("expired at {not_after}, so clients that need it cannot connect")
         } else if now < not_before {
-            format!("is not valid before {not_before}, so clients cannot connect")
+            format!("is not valid before {not_before}, so clients that need it cannot connect")
         } else if not_after.duration_since(now) < WARNING_PERIOD {
             format!("expires at {not_after}")
         } else {
             return None;
         };
         Some(format!(
-            "a certificate in http.tls.certificate {condition}; replace the file"
+            "a certificate in http.tls.certificate {condition}; replace it, or remove it if no client needs it"
         ))
     }
+}
+
+/// Returns the leaf of `chain`, and then of each issuer the certificate that expires last.
+/// A self-issued root is left out, because a client uses its own copy.
+fn find_server_path<'a>(chain: &[CertificateDer<'a>]) -> Vec<CertificateDer<'a>> {
+    let parse_names = |der: &CertificateDer| {
+        let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+        Some([certificate.subject(), certificate.issuer()].map(|name| name.as_raw().to_vec()))
+    };
+    let mut path = Vec::from_iter(chain.first().cloned());
+    while let Some([_, issuer_name]) = path.last().and_then(parse_names) {
+        let issuers = chain.iter().filter(|der| {
+            !path.contains(der)
+                && parse_names(der).is_some_and(|[subject, _]| subject == issuer_name)
+        });
+        let issuer = issuers.max_by_key(|&issuer| {
+            let validity = CertificateValidity::from_chain(&[&path[..], from_ref(issuer)].concat());
+            (validity.not_after, Reverse(validity.not_before))
+        });
+        match issuer
+            .filter(|der| parse_names(der).is_some_and(|[subject, issuer]| subject != issuer))
+        {
+            Some(issuer) => path.push(issuer.clone()),
+            None => break,
+        }
+    }
+    path
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use nilhaven_api::Scope;
-use nilhaven_transport::CertificateDer;
+use nilhaven_transport::{CertificateDer, find_ca_fault};
 use serde::{Deserialize, Serialize};
 use url::{Host, Url};
 
@@ -35,11 +35,22 @@ pub struct OidcSection {
 }
 
 impl OidcSection {
-    /// Reads the certificates of `ca_file`, if it is set.
+    /// Reads the certificates of `ca_file`, if it is set. Fails unless one of them can verify a server.
     pub fn load_ca_certificates(
         &self,
     ) -> Result<Option<Vec<CertificateDer<'static>>>, ConfigError> {
-        self.ca_file.as_deref().map(load_certificates).transpose()
+        let Some(path) = &self.ca_file else {
+            return Ok(None);
+        };
+        let certificates = load_certificates(path)?;
+        let faults: Option<Vec<_>> = certificates.iter().map(find_ca_fault).collect();
+        match faults.as_deref() {
+            Some([cause, ..]) => Err(ConfigError::describe_malformed(
+                path,
+                format!("no CA is usable; the first is not, because {cause}"),
+            )),
+            _ => Ok(Some(certificates)),
+        }
     }
 
     /// Returns whether the issuer is on this machine, as only a test's or a sidecar's is.

@@ -6,7 +6,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use jiff::Timestamp;
 use nilhaven_config::{CertificateValidity, HttpSection};
 use nilhaven_http::{ClientVerifier, HttpServer, ServerCertificate};
@@ -40,6 +40,8 @@ pub(crate) struct CertificateReloader {
     /// As of the last poll.
     polled_versions: FileVersions,
     has_trust_failed: bool,
+    /// Whether the node could not start with the loaded `client_ca` and `client_crl`.
+    is_trust_unusable: bool,
     has_certificate_failed: bool,
     /// Since when the chain in use has certificates that its file lacks.
     completed_since: Option<Instant>,
@@ -55,6 +57,7 @@ impl CertificateReloader {
             loaded_versions: versions.clone(),
             polled_versions: versions,
             has_trust_failed: false,
+            is_trust_unusable: false,
             has_certificate_failed: false,
             completed_since: None,
         })
@@ -81,9 +84,7 @@ impl CertificateReloader {
                         self.maintain_client_trust(verifier, trigger).await;
                     }
                     self.maintain_certificate(&certificate, trigger).await;
-                    reload_failure.set(u8::from(
-                        self.has_trust_failed || self.has_certificate_failed,
-                    ));
+                    reload_failure.set(u8::from(self.has_failed()));
                 }
                 if reported_at.elapsed() >= WARNING_INTERVAL {
                     report_validity(Some(&certificate));
@@ -91,6 +92,10 @@ impl CertificateReloader {
                 }
             }
         });
+    }
+
+    fn has_failed(&self) -> bool {
+        self.has_trust_failed || self.is_trust_unusable || self.has_certificate_failed
     }
 
     /// Waits for SIGHUP or one interval. Returns `None` while the files are changing.
@@ -153,15 +158,23 @@ impl CertificateReloader {
         report_validity(Some(certificate));
     }
 
+    /// Files that leave a CA unusable are applied too, since they may revoke a client or remove another CA.
     async fn reload_client_trust(
-        &self,
+        &mut self,
         verifier: &ClientVerifier,
         trigger: Trigger,
     ) -> anyhow::Result<()> {
         let http = self.http.clone();
-        let trust = tokio::task::spawn_blocking(move || http.load_client_trust()).await??;
+        let trust = tokio::task::spawn_blocking(move || http.parse_client_trust()).await??;
         let mut trust = trust.context("http.tls.client_ca is not set")?;
-        if trigger != Trigger::Signal {
+        let result = HttpSection::check_client_trust(&trust).inspect_err(|error| {
+            tracing::error!(%error, "the node cannot start with these files; it applies them together with its earlier revocation lists");
+        });
+        self.is_trust_unusable = result.is_err();
+        for warning in trust.list_warnings() {
+            tracing::warn!("{warning}");
+        }
+        if trigger != Trigger::Signal || self.is_trust_unusable {
             let list_count = trust.inherit_revocations(&verifier.get_trust());
             if list_count > 0 {
                 tracing::warn!(
@@ -189,14 +202,12 @@ impl CertificateReloader {
         }
         let kept_count = identity.certificate_chain.len() - written_count;
         let validity = CertificateValidity::from_server_chain(&identity.certificate_chain);
-        let now = Timestamp::now();
-        ensure!(
-            validity.contains(now)
-                || !CertificateValidity::from_server_chain(&certificate.get_chain()).contains(now),
-            "http.tls.certificate is valid only from {} to {}",
-            validity.not_before,
-            validity.not_after
-        );
+        let check_period =
+            |chain: &[_]| CertificateValidity::check_server_chain(chain, Timestamp::now());
+        // The new chain replaces one that no client accepts either.
+        if check_period(&certificate.get_chain()).is_ok() {
+            check_period(&identity.certificate_chain)?;
+        }
         certificate
             .set_identity(identity)
             .context("http.tls.private_key does not fit http.tls.certificate")?;

@@ -11,7 +11,6 @@ mod driver;
 mod faults;
 mod http_certificate;
 mod huge_pages;
-mod idle_start;
 mod manifest_approval;
 mod manifest_conflicts;
 mod manifest_delta;

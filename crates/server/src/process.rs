@@ -5,14 +5,15 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use nilhaven_config::HttpSection;
+use nilhaven_config::{HttpSection, NodeConfig};
 use nilhaven_http::{ClientVerifier, OidcVerifier, ServerOptions, TlsIdentity};
 use nilhaven_protocol::tuning::Tuning;
+use nilhaven_scoring::ServiceClient;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use crate::scheduling::request_low_latency;
+use crate::scheduling::request_low_latency;
 
 /// Gives a query thread nine times the share of a contended core that other threads get. Half of that
 /// difference still lost queries while other processes started (journal/design/member-restarts.md).
@@ -26,11 +27,10 @@ pub(crate) static INITIAL_NICENESS: LazyLock<i32> =
     LazyLock::new(|| rustix::process::getpriority_process(None).unwrap_or_default());
 
 /// Prepares the process, and builds a runtime of `worker_threads` threads that each wake at most
-/// once per wake interval while busy. The calling thread needs [`request_low_latency`] once it has started.
+/// once per wake interval while busy.
 pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
     LazyLock::force(&INITIAL_NICENESS);
     nilhaven_transport::set_rollback_handler(exit_after_rollback);
-    crate::idle_start::use_idle_cores_during_start();
     crate::huge_pages::request_huge_code_pages();
     nilhaven_http::install_metrics_recorder();
     let mut builder = match worker_threads {
@@ -89,6 +89,16 @@ pub fn parse_tuning(table: &toml::Table) -> anyhow::Result<Tuning> {
     let tuning: Tuning = table.clone().try_into().context("invalid [tuning] table")?;
     tuning.validate()?;
     Ok(tuning)
+}
+
+/// Creates what a start creates from `[tuning]`, `[http.oidc]` and `[scorer]`, without a connection.
+pub fn check_services(config: &NodeConfig) -> anyhow::Result<()> {
+    parse_tuning(config.get_tuning())?;
+    (config.get_http().oidc.iter()).try_for_each(OidcVerifier::check_settings)?;
+    if let NodeConfig::Member(member) = config {
+        (member.scorer.get_service().map(ServiceClient::new)).transpose()?;
+    }
+    Ok(())
 }
 
 /// Binds the HTTP address, and returns the other arguments of the HTTP server.

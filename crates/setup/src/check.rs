@@ -7,15 +7,15 @@ use std::{
 };
 
 use nilhaven_config::{
-    AggregatorConfig, CertificateValidity, ConfigError, ManifestDirectory, MemberConfig,
-    NodeConfig, STORAGE_KEYS_FILE, TlsIdentity, files::check_on_tmpfs,
+    AggregatorConfig, CertificateValidity, ConfigError, HttpSection, ManifestDirectory,
+    MemberConfig, NodeConfig, STORAGE_KEYS_FILE, TlsIdentity, files::check_on_tmpfs,
     find_node_certificate_warning, find_staged_share, get_staged_share_path,
 };
 use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_transport::certificates::read_expiry_time;
-use nilhaven_transport::{Trust, get_crypto_provider};
+use nilhaven_transport::{ClientTrust, Trust, get_crypto_provider};
 
 use crate::SetupError;
 
@@ -47,22 +47,13 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
             .map_err(|error| ConfigError::describe_setting("runtime_dir", error))?;
     }
     let http = config.get_http();
-    // This is no error: a node that clients cannot reach must still start, for its siblings and its peers.
-    let mut validity_warning = None;
-    if let (Some(files), Some(identity)) = (&http.tls, http.load_tls()?) {
-        validity_warning = CertificateValidity::from_server_chain(&identity.certificate_chain)
-            .find_warning(jiff::Timestamp::now());
-        check_key_pair(&files.private_key, identity)?;
-    }
-    http.load_client_trust()?;
-    if let Some(oidc) = &http.oidc {
-        oidc.load_ca_certificates()?;
-    }
+    // Expiry is no error here: a node that clients cannot reach must still start, for its siblings and its peers.
+    let tls_warnings = check_http_tls(http)?;
     let mut report = match &config {
         NodeConfig::Member(config) => check_member(config)?,
         NodeConfig::Aggregator(config) => check_aggregator(config)?,
     };
-    report.warnings.extend(validity_warning);
+    report.warnings.extend(tls_warnings);
     let manifest = report.manifest.manifest();
     if !SUPPORTED_VERSIONS.contains(&manifest.normalization_version) {
         return Err(SetupError::UnsupportedNormalization(
@@ -73,6 +64,34 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
         .warnings
         .extend(crate::review::list_warnings(manifest));
     Ok(report)
+}
+
+/// Checks only the files that SIGHUP loads, and that a running node would accept them. Returns the warnings.
+pub fn check_reload(path: &Path) -> Result<Vec<String>, SetupError> {
+    let config = NodeConfig::load(path)?;
+    let warnings = check_http_tls(config.get_http())?;
+    if let Some(identity) = config.get_http().load_tls()? {
+        CertificateValidity::check_server_chain(
+            &identity.certificate_chain,
+            jiff::Timestamp::now(),
+        )?;
+    }
+    Ok(warnings)
+}
+
+fn check_http_tls(http: &HttpSection) -> Result<Vec<String>, ConfigError> {
+    let mut warnings = Vec::new();
+    if let (Some(files), Some(identity)) = (&http.tls, http.load_tls()?) {
+        let validity = CertificateValidity::from_server_chain(&identity.certificate_chain);
+        warnings.extend(validity.find_warning(jiff::Timestamp::now()));
+        check_key_pair(&files.private_key, identity)?;
+    }
+    warnings.extend(
+        http.load_client_trust()?
+            .iter()
+            .flat_map(ClientTrust::list_warnings),
+    );
+    Ok(warnings)
 }
 
 fn check_member(config: &MemberConfig) -> Result<CheckReport, SetupError> {

@@ -19,7 +19,7 @@ pub mod repair;
 pub mod review;
 
 pub use changes::{ManifestChanges, QuotaChange};
-pub use check::{CheckReport, check_node};
+pub use check::{CheckReport, check_node, check_reload};
 pub use error::{Prerequisite, SetupError};
 pub use exchange::Exchange;
 pub use organization::{Organization, Profile};

@@ -4,28 +4,28 @@ use std::sync::Arc;
 
 use rustls::DistinguishedName;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, TrustAnchor, UnixTime};
-use webpki::{
-    CertRevocationList, EndEntityCert, Error, KeyUsage, RevocationCheckDepth,
-    RevocationOptionsBuilder, UnknownStatusPolicy, VerifiedPath,
-};
+use webpki::{EndEntityCert, Error, KeyUsage, VerifiedPath};
 use x509_parser::extensions::ParsedExtension;
 
+use crate::client_authority::{Authority, find_signature_algorithms};
 use crate::revocation_list::RevocationList;
 use crate::tls::PROVIDER;
+
+const UNSUPPORTED_LIST_SIGNATURE: &str = "its revocation list has an unsupported signature algorithm, such as SHA-1 or ECDSA with SHA-512";
 
 /// The CAs of clients, and their revocation lists.
 #[derive(Debug)]
 pub struct ClientTrust {
     anchors: Vec<TrustAnchor<'static>>,
-    /// The certificate of each anchor.
-    anchor_certificates: Vec<CertificateDer<'static>>,
+    /// The CA of each anchor.
+    authorities: Vec<Authority>,
     /// If there is any, the issuer of each client's certificate must have one.
     pub(crate) revocation_lists: Vec<Arc<RevocationList>>,
     /// The certificates that are no anchors, because they or their issuers are revoked.
     revoked_cas: Vec<CertificateDer<'static>>,
 }
 
-/// Why a [`ClientTrust`] could not be created. Each variant has the item's number, from 1.
+/// Why a [`ClientTrust`] could not be created, or rejects all clients of a CA. Items are numbered from 1.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientTrustError {
     /// A CA certificate is malformed.
@@ -37,6 +37,22 @@ pub enum ClientTrustError {
          which `openssl ca -gencrl` writes if `crlnumber` is configured"
     )]
     RevocationList(usize, Error),
+    /// No certificate of this CA can be verified.
+    #[error("every client of {name} would be rejected: {cause}")]
+    UnusableCa {
+        /// The CA's subject.
+        name: String,
+        /// The unsupported property.
+        cause: &'static str,
+    },
+    /// No certificate of this CA has a revocation status.
+    #[error("every client of {name} would be rejected: {cause}")]
+    MissingStatus {
+        /// The CA's subject.
+        name: String,
+        /// Why no list applies, and the remedy.
+        cause: &'static str,
+    },
 }
 
 impl ClientTrust {
@@ -45,23 +61,102 @@ impl ClientTrust {
         ca_certificates: &[CertificateDer<'_>],
         revocation_lists: &[CertificateRevocationListDer<'_>],
     ) -> Result<Self, ClientTrustError> {
-        let anchors = (1..).zip(ca_certificates).map(|(number, der)| {
-            (webpki::anchor_from_trusted_cert(der).map(|anchor| anchor.to_owned()))
-                .map_err(|cause| ClientTrustError::Certificate(number, cause))
+        let authorities = (1..).zip(ca_certificates).map(|(number, der)| {
+            Authority::parse(der).map_err(|cause| ClientTrustError::Certificate(number, cause))
         });
+        let authorities = authorities.collect::<Result<Vec<_>, _>>()?;
         let lists = (1..).zip(revocation_lists).map(|(number, der)| {
-            (RevocationList::parse(der, ca_certificates).map(Arc::new))
+            (RevocationList::parse(der, &authorities).map(Arc::new))
                 .map_err(|cause| ClientTrustError::RevocationList(number, cause))
         });
         let mut trust = Self {
-            anchors: anchors.collect::<Result<_, _>>()?,
-            anchor_certificates: (ca_certificates.iter().map(|der| der.clone().into_owned()))
-                .collect(),
             revocation_lists: lists.collect::<Result<_, _>>()?,
+            anchors: authorities.iter().map(|ca| ca.anchor.clone()).collect(),
+            authorities,
             revoked_cas: Vec::new(),
         };
         trust.remove_revoked_anchors();
         Ok(trust)
+    }
+
+    /// Fails if every client of a CA that is not revoked would be rejected.
+    pub fn check_usable(&self) -> Result<(), ClientTrustError> {
+        let refuse_lists = |name: &str, cause| {
+            let name = name.to_owned();
+            Err(ClientTrustError::MissingStatus { name, cause })
+        };
+        // These belong to intermediate CAs whose certificates only clients have.
+        let intermediate_lists = Vec::from_iter(self.revocation_lists.iter().filter(|list| {
+            (self.authorities.iter())
+                .all(|ca| ![ca.get_subject(), &ca.issuer].contains(&list.get_issuer()))
+        }));
+        for ca in self.iter_issuing_cas() {
+            if let Some(cause) = ca.fault {
+                let name = ca.name.clone();
+                return Err(ClientTrustError::UnusableCa { name, cause });
+            }
+            let lists = Vec::from_iter(self.iter_lists(ca.get_subject()));
+            let may_issue_only_to_cas =
+                !intermediate_lists.is_empty() && (lists.is_empty() || ca.is_self_issued());
+            if self.revocation_lists.is_empty()
+                || may_issue_only_to_cas
+                || (lists.iter()).any(|list| list.is_for_clients() && self.is_list_of(list, ca))
+            {
+                continue;
+            }
+            let cause = if lists.is_empty() {
+                "it has no revocation list; add one"
+            } else if !lists.iter().any(|list| list.has_supported_algorithm()) {
+                UNSUPPORTED_LIST_SIGNATURE
+            } else if !lists.iter().any(|list| list.is_for_clients()) {
+                "its revocation lists are only for CAs, or have neither a URI nor a directory name as their distribution point"
+            } else {
+                "no revocation list is signed by the key of one of its certificates, or for that key by a later one; \
+                 add the list of each key, or the CA's new certificate to http.tls.client_ca"
+            };
+            return refuse_lists(&ca.name, cause);
+        }
+        match (intermediate_lists.iter()).find(|list| !list.has_supported_algorithm()) {
+            Some(list) => refuse_lists(&list.issuer_name, UNSUPPORTED_LIST_SIGNATURE),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the conditions that are faults with some CAs, and that the files do not decide.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        for ca in self.iter_issuing_cas() {
+            let name = &ca.name;
+            if ca.is_self_issued()
+                && find_signature_algorithms(&ca.der).is_ok_and(|found| found.is_empty())
+            {
+                warnings.push(format!(
+                    "{name} signs its own certificate with an unsupported algorithm, such as SHA-1 or ECDSA with SHA-512; \
+                     a client certificate with such a signature is rejected"
+                ));
+            }
+            let lists = || self.iter_lists(ca.get_subject());
+            if lists().any(|list| self.is_list_of(list, ca))
+                && !lists().any(|list| list.is_signed_by(ca))
+            {
+                warnings.push(format!(
+                    "the clients of an earlier key of {name} are checked against the revocation list of a later key; \
+                     if the CA publishes a list for each key, add that of the earlier key to http.tls.client_crl"
+                ));
+            }
+        }
+        warnings
+    }
+
+    /// A CA above another anchor need not verify anything, since paths end at the lower one.
+    fn iter_issuing_cas(&self) -> impl Iterator<Item = &Authority> {
+        self.authorities.iter().filter(|ca| {
+            let subject = ca.get_subject();
+            let mut revoked_cas = (self.revoked_cas.iter()).flat_map(EndEntityCert::try_from);
+            !(self.authorities.iter())
+                .any(|other| !other.is_self_issued() && other.issuer == subject)
+                && !revoked_cas.any(|other| other.issuer() == subject)
+        })
     }
 
     /// Adds the lists of `previous` that none of `self` replaces, and returns their number. Only the same
@@ -75,7 +170,9 @@ impl ClientTrust {
         self.revocation_lists
             .extend(inherited_lists.into_iter().cloned());
         for ca in &previous.revoked_cas {
-            if !self.revoked_cas.contains(ca) && !self.anchor_certificates.contains(ca) {
+            if !self.revoked_cas.contains(ca)
+                && self.authorities.iter().all(|other| other.der != *ca)
+            {
                 self.revoked_cas.push(ca.clone());
             }
         }
@@ -91,15 +188,15 @@ impl ClientTrust {
     }
 
     fn remove_revoked_anchors(&mut self) {
-        let certificates = [&self.anchor_certificates[..], &self.revoked_cas].concat();
+        let anchor_certificates = self.authorities.iter().map(|ca| ca.der.clone());
+        let certificates = Vec::from_iter(anchor_certificates.chain(self.revoked_cas.clone()));
         let is_revoked = self.find_revoked_cas(&certificates);
         for index in (0..self.anchors.len())
             .rev()
             .filter(|&index| is_revoked[index])
         {
             self.anchors.remove(index);
-            self.revoked_cas
-                .push(self.anchor_certificates.remove(index));
+            self.revoked_cas.push(self.authorities.remove(index).der);
         }
     }
 
@@ -111,12 +208,11 @@ impl ClientTrust {
         let parsed = Vec::from_iter(certificates.iter().map(|der| {
             (EndEntityCert::try_from(der).ok()).filter(|ca| ca.issuer() != ca.subject())
         }));
-        let mut is_revoked = Vec::from_iter(parsed.iter().map(|ca| {
-            ca.as_ref().is_some_and(|ca| {
-                (self.iter_lists(ca.issuer()))
-                    .any(|list| matches!(list.find_serial(ca.serial()), Ok(Some(_))))
-            })
-        }));
+        let mut is_revoked = Vec::from_iter(
+            parsed
+                .iter()
+                .map(|ca| ca.as_ref().is_some_and(|ca| self.is_revoked(ca))),
+        );
         let has_revoked_issuer = |ca: &EndEntityCert<'_>, is_revoked: &[bool]| {
             let issuers = (parsed.iter().zip(is_revoked)).filter(|(other, _)| {
                 (other.as_ref()).is_some_and(|other| {
@@ -150,62 +246,61 @@ impl ClientTrust {
             time,
             KeyUsage::client_auth(),
             None,
-            Some(&|path| self.check_revocation(path, time)),
+            Some(&|path| self.check_revocation(path)),
         )?;
         let issuers = path.intermediate_certificates().map(|issuer| issuer.der());
         let certificates = [leaf.der()].into_iter().chain(issuers);
         Ok(certificates.map(CertificateDer::into_owned).collect())
     }
 
-    /// Fails if any list of its issuer's key revokes a certificate of `path`, or if the leaf has no list.
-    ///
-    /// Of several lists, webpki uses only the first with the issuer's name, whatever its key or its
-    /// number. So each list is passed alone.
-    fn check_revocation(&self, path: &VerifiedPath<'_>, time: UnixTime) -> Result<(), Error> {
-        use RevocationCheckDepth::{Chain, EndEntity};
+    /// Fails if any list revokes a certificate of `path`, or if no list gives the status of the leaf.
+    fn check_revocation(&self, path: &VerifiedPath<'_>) -> Result<(), Error> {
+        if self.revocation_lists.is_empty() {
+            return Ok(());
+        }
         let leaf = path.end_entity();
-        let anchors = std::slice::from_ref(path.anchor());
-        let issuers = Vec::from_iter(path.intermediate_certificates().map(|issuer| issuer.der()));
-        let verify_with = |list, depth, policy| {
-            let lists = [list];
-            let options = RevocationOptionsBuilder::new(&lists).expect("there is one list");
-            let options = options.with_depth(depth).with_status_policy(policy);
-            leaf.verify_for_usage(
-                PROVIDER.signature_verification_algorithms.all,
-                anchors,
-                &issuers,
-                time,
-                KeyUsage::client_auth(),
-                Some(options.build()),
-                None,
-            )
-            .map(drop)
-        };
-        let issuer_depths = (path.intermediate_certificates()).map(|issuer| (issuer, Chain));
-        for (certificate, depth) in issuer_depths.chain([(&**leaf, EndEntity)]) {
-            for list in self.iter_lists(certificate.issuer()) {
-                if list.find_serial(certificate.serial())?.is_some()
-                    && let Err(cause) = verify_with(list, depth, UnknownStatusPolicy::Allow)
-                    && !is_signed_by_another_key(&cause)
-                {
-                    return Err(cause);
-                }
-            }
+        if self.is_revoked(leaf)
+            || path
+                .intermediate_certificates()
+                .any(|ca| self.is_revoked(ca))
+        {
+            return Err(Error::CertRevoked);
         }
-        let has_list = self.revocation_lists.iter().any(|list| {
-            let verify =
-                || verify_with(&list.contents, EndEntity, UnknownStatusPolicy::Deny).is_ok();
-            list.contents.issuer() == leaf.issuer() && list.covers_leaf(path, verify)
-        });
-        match has_list || self.revocation_lists.is_empty() {
-            true => Ok(()),
-            false => Err(Error::UnknownRevocationStatus),
+        let intermediate = (path.intermediate_certificates().next())
+            .map(|issuer| Authority::parse(&issuer.der()))
+            .transpose()?;
+        if intermediate.as_ref().is_some_and(|ca| !ca.can_sign_lists) {
+            return Err(Error::IssuerNotCrlSigner);
         }
+        let issuer = (intermediate.as_ref())
+            .or_else(|| {
+                self.authorities
+                    .iter()
+                    .find(|ca| ca.anchor == *path.anchor())
+            })
+            .ok_or(Error::UnknownIssuer)?;
+        (self.iter_lists(leaf.issuer()))
+            .any(|list| list.has_in_scope(&leaf.der()) && self.is_list_of(list, issuer))
+            .then_some(())
+            .ok_or(Error::UnknownRevocationStatus)
     }
 
-    fn iter_lists(&self, issuer: &[u8]) -> impl Iterator<Item = &CertRevocationList<'static>> {
-        (self.revocation_lists.iter().map(|list| &list.contents))
-            .filter(move |list| list.issuer() == issuer)
+    fn is_revoked(&self, certificate: &webpki::Cert<'_>) -> bool {
+        (self.revocation_lists.iter()).any(|list| list.revokes(certificate))
+    }
+
+    /// Returns whether `list` is signed by the key of `issuer`, or by an anchor with its name that is no older.
+    /// After a rekey, many CAs sign their only list with the new key (RFC 5280, section 6.3.3, step f).
+    fn is_list_of(&self, list: &RevocationList, issuer: &Authority) -> bool {
+        let is_successor = |ca: &Authority| ca.not_before_s >= issuer.not_before_s;
+        list.is_signed_by(issuer)
+            || (!list.is_for_one_key
+                && (self.authorities.iter()).any(|ca| is_successor(ca) && list.is_signed_by(ca)))
+    }
+
+    fn iter_lists(&self, issuer: &[u8]) -> impl Iterator<Item = &RevocationList> {
+        (self.revocation_lists.iter().map(Arc::as_ref))
+            .filter(move |list| list.get_issuer() == issuer)
     }
 }
 
@@ -235,12 +330,4 @@ fn has_other_issuer_key(certificate: &EndEntityCert<'_>, ca: &EndEntityCert<'_>)
     (issuer_id.zip(ca_id)).is_some_and(|(issuer_id, ca_id)| issuer_id != ca_id)
         && (PROVIDER.signature_verification_algorithms.all.iter())
             .all(|&algorithm| ca.verify_signature(algorithm, message, signature).is_err())
-}
-
-fn is_signed_by_another_key(cause: &Error) -> bool {
-    matches!(
-        cause,
-        Error::InvalidCrlSignatureForPublicKey
-            | Error::UnsupportedCrlSignatureAlgorithmForPublicKeyContext(_)
-    )
 }

@@ -6,6 +6,7 @@
 
 pub mod capture;
 pub mod certificates;
+mod client_authority;
 mod client_trust;
 mod connection;
 mod cookies;
@@ -29,6 +30,7 @@ mod tls;
 mod trust;
 mod wake_timer;
 
+pub use client_authority::find_ca_fault;
 pub use client_trust::{ClientTrust, ClientTrustError};
 pub use cookies::set_rollback_handler;
 pub use endpoint::{ByteCounts, DEFAULT_IDLE_TIMEOUT, Endpoint, EndpointConfig, Event, Handler};

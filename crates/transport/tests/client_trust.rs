@@ -3,8 +3,8 @@
 use nilhaven_transport::ClientTrust;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer,
-    CrlDistributionPoint, CrlIssuingDistributionPoint, DnType, IsCa, KeyIdMethod, KeyPair,
-    RevokedCertParams, date_time_ymd,
+    CrlDistributionPoint, CrlIssuingDistributionPoint, DnType, GeneralSubtree, IsCa, KeyIdMethod,
+    KeyPair, NameConstraints, RevokedCertParams, date_time_ymd,
 };
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use webpki::Error::{CertRevoked, UnknownRevocationStatus};
@@ -18,8 +18,10 @@ fn create_parameters(name: &str, serial_number: u64) -> CertificateParams {
     parameters
 }
 
+/// A higher `serial_number` gives a later start.
 fn create_authority(name: &str, serial_number: u64, issuer: Option<&Authority>) -> Authority {
     let mut parameters = create_parameters(name, serial_number);
+    parameters.not_before = date_time_ymd(2000 + serial_number as i32, 1, 1);
     parameters.use_authority_key_identifier_extension = true;
     parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     let key = KeyPair::generate().unwrap();
@@ -74,22 +76,125 @@ fn any_list_of_the_issuer_revokes_whatever_its_position() {
 }
 
 #[test]
-fn each_key_of_one_name_has_its_own_lists() {
+fn a_list_of_any_key_of_one_name_revokes() {
     let [old, new] = [1, 2].map(|serial_number| create_authority("ca", serial_number, None));
     let anchors = [old.der().clone(), new.der().clone()];
     let lists = [create_list(&old, &[7]), create_list(&new, &[8])];
     let trust = ClientTrust::new(&anchors, &lists).unwrap();
-    for (issuer, serial_number, expected) in [
-        (&old, 7, Some(CertRevoked)),
-        (&old, 8, None),
-        (&new, 7, None),
-        (&new, 8, Some(CertRevoked)),
-    ] {
-        let leaf = issue_leaf(issuer, serial_number);
-        assert_eq!(find_fault(&trust, &[leaf]), expected, "{serial_number}");
+    for issuer in [&old, &new] {
+        for (serial_number, expected) in [(7, Some(CertRevoked)), (8, Some(CertRevoked)), (9, None)]
+        {
+            let leaf = issue_leaf(issuer, serial_number);
+            assert_eq!(find_fault(&trust, &[leaf]), expected, "{serial_number}");
+        }
     }
+    assert!(trust.check_usable().is_ok() && trust.list_warnings().is_empty());
     let trust = ClientTrust::new(&anchors, &lists[..1]).unwrap();
-    assert!(find_fault(&trust, &[issue_leaf(&new, 9)]).is_some());
+    assert_eq!(
+        find_fault(&trust, &[issue_leaf(&new, 9)]),
+        Some(UnknownRevocationStatus)
+    );
+    assert!(trust.check_usable().is_err());
+}
+
+#[test]
+fn after_a_rekey_the_list_of_the_new_key_gives_the_status_of_earlier_certificates() {
+    let root = create_authority("root", 1, None);
+    let [old, new] = [2, 3].map(|serial| create_authority("ca", serial, Some(&root)));
+    let chain = |serial_number| [issue_leaf(&old, serial_number), old.der().clone()];
+    let previous = ClientTrust::new(&[root.der().clone()], &[create_list(&old, &[])]).unwrap();
+    for (anchors, has_status) in [
+        (vec![&old, &new], true),
+        (vec![&root, &new], true),
+        (vec![&old], false),
+        (vec![&root], false),
+    ] {
+        let anchors = Vec::from_iter(anchors.iter().map(|ca| ca.der().clone()));
+        let mut trust = ClientTrust::new(&anchors, &[create_list(&new, &[7])]).unwrap();
+        assert_eq!(find_fault(&trust, &chain(7)), Some(CertRevoked));
+        let expected = (!has_status).then_some(UnknownRevocationStatus);
+        assert_eq!(find_fault(&trust, &chain(8)), expected);
+        assert_eq!(trust.inherit_revocations(&previous), 1);
+        assert_eq!(find_fault(&trust, &chain(7)), Some(CertRevoked));
+        assert_eq!(find_fault(&trust, &chain(8)), None);
+    }
+    let anchors = [old.der().clone(), new.der().clone()];
+    let trust = ClientTrust::new(&anchors, &[create_list(&new, &[7])]).unwrap();
+    assert!(trust.check_usable().is_ok());
+    assert!(trust.list_warnings()[0].contains("an earlier key of CN=ca"));
+}
+
+#[test]
+fn a_revoked_successor_gives_no_status() {
+    let root = create_authority("root", 1, None);
+    let [old, new] = [2, 3].map(|serial| create_authority("ca", serial, Some(&root)));
+    let lists = [create_list(&new, &[]), create_list(&root, &[3])];
+    let trust = ClientTrust::new(&[old.der().clone(), new.der().clone()], &lists).unwrap();
+    assert_eq!(
+        find_fault(&trust, &[issue_leaf(&old, 9)]),
+        Some(UnknownRevocationStatus)
+    );
+}
+
+#[test]
+fn files_are_unusable_exactly_if_a_ca_can_have_no_client() {
+    let root = create_authority("root", 1, None);
+    let [ca, new_key] = [2, 3].map(|serial| create_authority("ca", serial, Some(&root)));
+    let other_ca = create_authority("other", 4, Some(&root));
+    let mut parameters = create_parameters("constrained", 5);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    parameters.name_constraints = Some(NameConstraints {
+        permitted_subtrees: vec![GeneralSubtree::DirectoryName(
+            create_parameters("client", 0).distinguished_name,
+        )],
+        excluded_subtrees: Vec::new(),
+    });
+    let constrained =
+        CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
+    for (anchors, signers, issuer, expected_cause) in [
+        (vec![&ca], vec![], &ca, None),
+        (vec![&ca, &root], vec![&ca], &ca, None),
+        (vec![&root], vec![&ca], &ca, None),
+        (
+            vec![&ca],
+            vec![&root],
+            &ca,
+            Some("it has no revocation list"),
+        ),
+        (
+            vec![&ca, &other_ca],
+            vec![&other_ca],
+            &ca,
+            Some("it has no revocation list"),
+        ),
+        (
+            vec![&ca],
+            vec![&new_key],
+            &ca,
+            Some("the CA's new certificate"),
+        ),
+        (
+            vec![&constrained],
+            vec![],
+            &constrained,
+            Some("name constraint"),
+        ),
+    ] {
+        let anchors = Vec::from_iter(anchors.iter().map(|ca| ca.der().clone()));
+        let lists = Vec::from_iter(signers.iter().map(|signer| create_list(signer, &[])));
+        let trust = ClientTrust::new(&anchors, &lists).unwrap();
+        let fault = find_fault(&trust, &[issue_leaf(issuer, 9), issuer.der().clone()]);
+        assert_eq!(
+            fault.is_some(),
+            expected_cause.is_some(),
+            "{expected_cause:?}"
+        );
+        match (trust.check_usable(), expected_cause) {
+            (Ok(()), None) => {}
+            (Err(error), Some(cause)) if error.to_string().contains(cause) => {}
+            (result, _) => panic!("{result:?}; expected {expected_cause:?}"),
+        }
+    }
 }
 
 #[test]

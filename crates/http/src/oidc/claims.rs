@@ -89,7 +89,7 @@ pub(super) fn verify_token(
         return Err("has the header `crit`, which is not supported".into());
     }
     check_recipient(&claims, snapshot, settings)?;
-    check_token_type(&header, &claims)?;
+    check_token_type(&header, &claims, settings)?;
     let keys = (snapshot.keys.iter())
         .filter(|key| header.kid.is_none() || key.common.key_id == header.kid)
         .filter_map(|key| DecodingKey::from_jwk(key).ok());
@@ -128,7 +128,11 @@ fn check_recipient(
 }
 
 /// Rejects the provider's other JWTs. Few providers mark access tokens as RFC 9068 asks, so none is required to.
-fn check_token_type(header: &Header, claims: &Value) -> Result<(), TokenFault> {
+fn check_token_type(
+    header: &Header,
+    claims: &Value,
+    settings: &OidcSection,
+) -> Result<(), TokenFault> {
     const OTHER_TYPES: [&str; 7] = [
         "id",
         "serialized-id",
@@ -152,10 +156,21 @@ fn check_token_type(header: &Header, claims: &Value) -> Result<(), TokenFault> {
     if types.into_iter().flatten().any(is_other_type) {
         return Err("is an ID, logout or refresh token, by its `typ` or `token_use`".into());
     }
-    if claims.get("at_hash").or(claims.get("c_hash")).is_some() {
+    let has_claim = |name: &str| claims.get(name).is_some();
+    if has_claim("c_hash") || (has_claim("at_hash") && !is_dex_access_token(claims, settings)) {
         return Err("is an ID token, by its `at_hash` or `c_hash`".into());
     }
     Ok(())
+}
+
+/// Dex creates access tokens with its function for ID tokens, so they have `at_hash`. One for another client's API
+/// has both in `aud` and the requester in `azp`, and no claim about the sign-in.
+fn is_dex_access_token(claims: &Value, settings: &OidcSection) -> bool {
+    const SIGN_IN_CLAIMS: [&str; 5] = ["auth_time", "acr", "amr", "sid", "s_hash"];
+    let requester = &claims["azp"];
+    *requester != settings.audience
+        && (claims["aud"].as_array()).is_some_and(|audiences| audiences.contains(requester))
+        && SIGN_IN_CLAIMS.iter().all(|name| claims.get(name).is_none())
 }
 
 fn read_certificate_hash(claims: &Value) -> Result<Option<[u8; 32]>, TokenFault> {

@@ -190,6 +190,11 @@ impl OidcVerifier {
         Ok(verifier)
     }
 
+    /// Fails if [`Self::start`] would. It sends no request.
+    pub fn check_settings(settings: &OidcSection) -> Result<(), OidcError> {
+        build_http_client(settings).map(drop)
+    }
+
     /// Returns whether `token` starts like a JWT, which no named token does.
     pub(crate) fn is_jwt(token: &[u8]) -> bool {
         token.starts_with(b"ey")

@@ -3,8 +3,8 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use nilhaven_config::{CONFIG_FILE_NAME, NodeConfig, TlsFiles};
-use nilhaven_server::process::parse_tuning;
-use nilhaven_setup::{NodeOptions, Organization, check_node};
+use nilhaven_server::process::check_services;
+use nilhaven_setup::{NodeOptions, Organization, check_node, check_reload};
 
 use super::organization::OrganizationOption;
 
@@ -73,6 +73,9 @@ pub enum ConfigCommand {
         /// The node's configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Check only the files of `http.tls`, as a running node does on SIGHUP
+        #[arg(long)]
+        reload: bool,
     },
 }
 
@@ -90,12 +93,17 @@ pub fn run_config(command: ConfigCommand) -> anyhow::Result<()> {
                 "renewed the keys of {node}; it loads its certificate and a staged key share while it runs, and other keys at its next start"
             );
         }
-        ConfigCommand::Check { config } => {
-            parse_tuning(NodeConfig::load(&config)?.get_tuning())?;
+        ConfigCommand::Check {
+            config,
+            reload: true,
+        } => {
+            print_warnings(&check_reload(&config)?);
+            println!("the files of [http.tls] can be reloaded");
+        }
+        ConfigCommand::Check { config, .. } => {
+            check_services(&NodeConfig::load(&config)?)?;
             let report = check_node(&config)?;
-            for warning in &report.warnings {
-                eprintln!("warning: {warning}");
-            }
+            print_warnings(&report.warnings);
             let (version, hash) = (
                 report.manifest.manifest().version,
                 hex::encode(report.manifest.hash()),
@@ -108,6 +116,12 @@ pub fn run_config(command: ConfigCommand) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn print_warnings(warnings: &[String]) {
+    for warning in warnings {
+        eprintln!("warning: {warning}");
+    }
 }
 
 fn generate_node(options: GenerateOptions) -> anyhow::Result<()> {

@@ -109,6 +109,9 @@ fn changed_files_are_loaded_without_a_signal_and_a_failure_has_a_metric() {
     let (chain, key, root) = generate_cross_signed_chain();
     write_file(chain + &key);
     wait_for_metric(&root, 0);
+    // A client that trusts only the former root needs the expired certificate.
+    let metrics = fetch_metrics(&cluster, name, &root).unwrap();
+    assert!(metrics.contains("nilhaven_http_certificate_expiry_timestamp_seconds 1577836800\n"));
 }
 
 #[test]
@@ -139,6 +142,9 @@ fn an_expired_certificate_is_reported_and_sighup_loads_its_renewal() {
             check.status.success() && stderr.contains(EXPIRY),
             "{check:?}"
         );
+        let stderr =
+            run_failing(build_command(&["config", "check", "--reload", "--config"]).arg(&config));
+        assert!(stderr.contains("is valid only from"), "{stderr}");
         cluster.processes.kill_node(name).unwrap();
         cluster.processes.start_node(name).unwrap();
         cluster.wait_for_log(name, EXPIRY);
