@@ -23,7 +23,7 @@ The files cannot show that, except by the CA version extension of Active Directo
 `ClientTrust::check_usable` runs in `config check`, at a start and at each reload. Reading webpki and ring gave more cases than the reported P-521: RSA under 2,048 bits, lists signed with SHA-1 or ECDSA with SHA-512,
 any name constraint on directory names, and a CA without a list. A root above another anchor is exempt, since no path uses its key. `config check` also builds the provider's and the scoring service's TLS clients now.
 
-A reload applies files that fail only this check, and sets the metric. Keeping the previous ones was rejected: the rekey's list can arrive before the CA's certificate, and its revocations would then wait.
+A node starts with files that fail only this check, since its peers need it, and a reload applies them. Both set the metric. Keeping the previous ones was rejected: the rekey's list can arrive before the CA's certificate, and its revocations would then wait.
 
 ## The server's chain
 

@@ -101,14 +101,7 @@ impl HttpSection {
         self.tls.as_ref().map(load).transpose()
     }
 
-    /// Reads `tls.client_ca` and `tls.client_crl`, if clients need a certificate. Fails if all clients of a CA would be rejected.
-    pub fn load_client_trust(&self) -> Result<Option<ClientTrust>, ConfigError> {
-        let trust = self.parse_client_trust()?;
-        trust.iter().try_for_each(Self::check_client_trust)?;
-        Ok(trust)
-    }
-
-    /// Fails if `trust`, a result of [`Self::parse_client_trust`], rejects all clients of a CA.
+    /// Fails if `trust`, a result of [`Self::load_client_trust`], rejects all clients of a CA.
     pub fn check_client_trust(trust: &ClientTrust) -> Result<(), ConfigError> {
         trust.check_usable().map_err(|error| match error {
             ClientTrustError::UnusableCa { .. } => {
@@ -118,8 +111,8 @@ impl HttpSection {
         })
     }
 
-    /// Like [`Self::load_client_trust`], but fails only if a file is unreadable or malformed.
-    pub fn parse_client_trust(&self) -> Result<Option<ClientTrust>, ConfigError> {
+    /// Reads `tls.client_ca` and `tls.client_crl`, if clients need a certificate.
+    pub fn load_client_trust(&self) -> Result<Option<ClientTrust>, ConfigError> {
         let Some(TlsFiles {
             client_ca: Some(ca_path),
             client_crl,

@@ -10,6 +10,7 @@ use anyhow::Context as _;
 use jiff::Timestamp;
 use nilhaven_config::{CertificateValidity, HttpSection};
 use nilhaven_http::{ClientVerifier, HttpServer, ServerCertificate};
+use nilhaven_transport::ClientTrust;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
@@ -40,7 +41,7 @@ pub(crate) struct CertificateReloader {
     /// As of the last poll.
     polled_versions: FileVersions,
     has_trust_failed: bool,
-    /// Whether the node could not start with the loaded `client_ca` and `client_crl`.
+    /// Whether the loaded `client_ca` and `client_crl` alone would reject all clients of a CA.
     is_trust_unusable: bool,
     has_certificate_failed: bool,
     /// Since when the chain in use has certificates that its file lacks.
@@ -69,7 +70,10 @@ impl CertificateReloader {
         let client_verifier = server.get_client_verifier();
         tokio::spawn(async move {
             let reload_failure = metrics::gauge!("nilhaven_http_tls_reload_failed");
-            reload_failure.set(0);
+            if let Some(verifier) = &client_verifier {
+                self.review_client_trust(&verifier.get_trust());
+            }
+            reload_failure.set(u8::from(self.has_failed()));
             report_validity(certificate.as_deref());
             let Some(certificate) = certificate else {
                 while self.hangups.recv().await.is_some() {
@@ -158,6 +162,17 @@ impl CertificateReloader {
         report_validity(Some(certificate));
     }
 
+    fn review_client_trust(&mut self, trust: &ClientTrust) {
+        let result = HttpSection::check_client_trust(trust);
+        self.is_trust_unusable = result.is_err();
+        if let Err(error) = result {
+            tracing::error!(%error, "the files of http.tls are in use, but `config check` refuses them");
+        }
+        for warning in trust.list_warnings() {
+            tracing::warn!("{warning}");
+        }
+    }
+
     /// Files that leave a CA unusable are applied too, since they may revoke a client or remove another CA.
     async fn reload_client_trust(
         &mut self,
@@ -165,15 +180,9 @@ impl CertificateReloader {
         trigger: Trigger,
     ) -> anyhow::Result<()> {
         let http = self.http.clone();
-        let trust = tokio::task::spawn_blocking(move || http.parse_client_trust()).await??;
+        let trust = tokio::task::spawn_blocking(move || http.load_client_trust()).await??;
         let mut trust = trust.context("http.tls.client_ca is not set")?;
-        let result = HttpSection::check_client_trust(&trust).inspect_err(|error| {
-            tracing::error!(%error, "the node cannot start with these files; it applies them together with its earlier revocation lists");
-        });
-        self.is_trust_unusable = result.is_err();
-        for warning in trust.list_warnings() {
-            tracing::warn!("{warning}");
-        }
+        self.review_client_trust(&trust);
         if trigger != Trigger::Signal || self.is_trust_unusable {
             let list_count = trust.inherit_revocations(&verifier.get_trust());
             if list_count > 0 {

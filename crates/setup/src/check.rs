@@ -15,7 +15,7 @@ use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_transport::certificates::read_expiry_time;
-use nilhaven_transport::{ClientTrust, Trust, get_crypto_provider};
+use nilhaven_transport::{Trust, get_crypto_provider};
 
 use crate::SetupError;
 
@@ -86,11 +86,10 @@ fn check_http_tls(http: &HttpSection) -> Result<Vec<String>, ConfigError> {
         warnings.extend(validity.find_warning(jiff::Timestamp::now()));
         check_key_pair(&files.private_key, identity)?;
     }
-    warnings.extend(
-        http.load_client_trust()?
-            .iter()
-            .flat_map(ClientTrust::list_warnings),
-    );
+    if let Some(trust) = http.load_client_trust()? {
+        HttpSection::check_client_trust(&trust)?;
+        warnings.extend(trust.list_warnings());
+    }
     Ok(warnings)
 }
 
