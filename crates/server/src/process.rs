@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::scheduling::request_low_latency;
+pub use crate::scheduling::request_low_latency;
 
 /// Gives a query thread nine times the share of a contended core that other threads get. Half of that
 /// difference still lost queries while other processes started (journal/design/member-restarts.md).
@@ -27,7 +27,7 @@ pub(crate) static INITIAL_NICENESS: LazyLock<i32> =
     LazyLock::new(|| rustix::process::getpriority_process(None).unwrap_or_default());
 
 /// Prepares the process, and builds a runtime of `worker_threads` threads that each wake at most
-/// once per wake interval while busy.
+/// once per wake interval while busy. The calling thread needs [`request_low_latency`] once it has started.
 pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
     LazyLock::force(&INITIAL_NICENESS);
     nilhaven_transport::set_rollback_handler(exit_after_rollback);
