@@ -33,6 +33,7 @@ mod statistics;
 mod status;
 mod time_range;
 mod token;
+mod trace;
 mod variant;
 mod write_order;
 
@@ -109,6 +110,7 @@ pub use token::{
     ScopeSet, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenList, TokenName,
     TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };
+pub use trace::TraceRequest;
 pub use variant::{Variant, VariantReceipt};
 pub use write_order::{ReportDifference, ReportWrite, ReportWrites};
 

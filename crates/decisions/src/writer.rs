@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use nilhaven_protocol::decision_store::{LogMetadata, Marks, Sequence};
+use nilhaven_protocol::hop_trace;
 
 use crate::format::{HEADER_BYTES, encode_header, get_frame_digest, get_segment_path};
 use crate::log::{Log, QueuedRecord, Segment, Summary, get_first_live_bucket};
@@ -191,11 +192,15 @@ impl Writer {
                 .max(end);
             bytes.resize((segment.file_length - position) as usize, 0);
         }
+        let started_at = std::time::Instant::now();
         segment
             .file
             .write_all_at(&bytes, position)
             .and_then(|()| segment.file.sync_data())
             .map_err(DecisionError::with_path(&segment.path))?;
+        hop_trace::record_event(|| {
+            hop_trace::Event::Synced(started_at.elapsed().as_micros() as u64)
+        });
         let mut total = self.synced.clone();
         total.merge(summary);
         self.update_marker(|synced| {

@@ -85,6 +85,14 @@ pub trait NodeBackend: Send + Sync + 'static {
         Err(InjectionDisabled)
     }
 
+    /// Schedules a recording of the hop trace, which replaces any earlier one.
+    fn start_trace(&self, _request: nilhaven_api::TraceRequest) {}
+
+    /// Returns the latest recording of the hop trace, once it has ended.
+    fn get_trace(&self) -> Option<Bytes> {
+        None
+    }
+
     /// Replaces the variant of a test cluster's node.
     fn set_variant(
         &self,

@@ -33,7 +33,7 @@ pub use assessment::Maintenance;
 pub use coverage::{Coverage, HolderCounts, Uncovered};
 pub use holder::mirror::{DiskBatch, PayloadFile};
 pub use member::StandbyMember;
-pub use message::{FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL};
+pub use message::{FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL, get_message_name};
 pub use minimum::Authenticator;
 pub use payload::PayloadId;
 pub use publisher::{BuiltShard, ShardBuild};

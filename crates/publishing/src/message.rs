@@ -61,7 +61,7 @@ pub(crate) struct Status {
 }
 
 /// From a member node to an aggregator node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
 pub(crate) enum MemberMessage {
     InventoryChanges(InventoryChanges),
     /// For every node of the sender's holders of the payload's kind.
@@ -93,7 +93,7 @@ pub(crate) enum MemberMessage {
 pub(crate) type VersionSet = BTreeSet<(MemberId, PayloadId)>;
 
 /// From a relay to a member node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
 pub(crate) enum RelayMessage {
     Status(Status),
     Payload {
@@ -140,7 +140,7 @@ pub(crate) enum RelayMessage {
 }
 
 /// Between the nodes of one member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
 pub(crate) enum SiblingMessage {
     Payload(SealedPayload),
     /// Follows the versions of one second. Alone, it keeps the link alive.
@@ -157,7 +157,7 @@ pub(crate) enum SiblingMessage {
 }
 
 /// Between aggregator nodes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
 pub(crate) enum PeerMessage {
     Read {
         request_id: u64,
@@ -185,6 +185,18 @@ pub enum FrameError {
     /// The sender may not send this message.
     #[error("invalid message: {0}")]
     Invalid(&'static str),
+}
+
+/// Returns the name of the message in `frame`, without decoding it.
+pub fn get_message_name(sender: NodeId, receiver: NodeId, frame: &[u8]) -> Option<&'static str> {
+    use strum::VariantNames as _;
+    let names = match (sender, receiver) {
+        (NodeId::Member { .. }, NodeId::Member { .. }) => SiblingMessage::VARIANTS,
+        (NodeId::Member { .. }, _) => MemberMessage::VARIANTS,
+        (_, NodeId::Member { .. }) => RelayMessage::VARIANTS,
+        _ => PeerMessage::VARIANTS,
+    };
+    names.get(usize::from(*frame.first()?)).copied()
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {

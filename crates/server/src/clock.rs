@@ -88,6 +88,11 @@ pub fn convert_to_boot_time(time: Micros) -> Timespec {
     }
 }
 
+/// Returns the reading of `CLOCK_BOOTTIME` at which the protocol's monotonic time was 0.
+pub fn get_boot_origin() -> Micros {
+    CLOCK.boot_origin
+}
+
 /// Converts `duration` to milliseconds, for display.
 pub fn convert_to_ms(duration: Micros) -> f64 {
     duration as f64 / MILLISECOND as f64

@@ -9,6 +9,7 @@ mod data_owner;
 mod disputes;
 mod driver;
 mod faults;
+mod hop_trace;
 mod http_certificate;
 mod huge_pages;
 mod manifest_approval;

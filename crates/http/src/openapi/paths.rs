@@ -362,6 +362,19 @@ fn build_node_paths() -> Value {
         .with_body("Variant")
         .with_json(200, "The variant is in effect.", "VariantReceipt")
         .with_problems(&[NotFound]);
+    let start_trace = Operation::new("startTrace", "Schedule a recording of the hop trace")
+        .with_scope(Scope::Admin)
+        .with_body("TraceRequest")
+        .with_json(200, "It replaces any earlier recording.", "TraceRequest");
+    let get_trace = Operation::new("getTrace", "Read the finished recording of the hop trace")
+        .with_scope(Scope::Admin)
+        .with_response(
+            200,
+            "A format that only this release reads.",
+            "application/octet-stream",
+            json!({}),
+        )
+        .with_problems(&[NotFound]);
     let health = Operation::new_public("getHealth", "Check that the process runs")
         .with_text("It runs.", "text/plain");
     let readiness = Operation::new_public("getReadiness", "Check that the node can serve")
@@ -391,6 +404,7 @@ fn build_node_paths() -> Value {
         "/v1/manifest": {"get": get_manifest.build(), "put": submit_manifest.build()},
         "/v1/attestation": {"put": attestation.build()},
         "/v1/injection": {"put": injection.build()},
+        "/v1/trace": {"get": get_trace.build(), "put": start_trace.build()},
         "/v1/variant": {"put": variant.build()},
         "/healthz": describe_health_route(health),
         "/readyz/queries": describe_health_route(query_readiness),

@@ -510,6 +510,17 @@ fn build_admin_schemas() -> Value {
                 "memory_rollback": allow_null(flag.clone()),
             },
         },
+        "TraceRequest": {
+            "type": "object",
+            "additionalProperties": false,
+            "required": ["sample_period", "duration_ms"],
+            "properties": {
+                "sample_period": {"type": "integer", "minimum": 1, "maximum": u32::MAX},
+                "duration_ms": {"type": "integer", "minimum": 0, "maximum": 3_600_000},
+                "delay_ms": {"type": ["integer", "null"], "minimum": 0, "maximum": 3_600_000},
+                "include_machine": allow_null(flag.clone()),
+            },
+        },
         "Variant": {
             "type": "object",
             "additionalProperties": false,

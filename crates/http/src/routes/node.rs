@@ -6,7 +6,7 @@ use std::time::Instant;
 use hyper::Method;
 use hyper::header::{self, HeaderValue};
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_MANIFEST_BYTES};
-use nilhaven_api::{Attestation, Injection, NodeRole, ProblemCode, Status};
+use nilhaven_api::{Attestation, Injection, NodeRole, ProblemCode, Status, TraceRequest};
 
 use super::authorization::{Access, Authorizer, GuardedBody, Requester};
 use super::{AUDIT_TARGET, Request, assets, reject_method};
@@ -16,8 +16,11 @@ use crate::response::{JSON, Rejection, Response, create_json_response, create_re
 use crate::{ManifestError, NodeBackend, ServerOptions, VariantError, process};
 
 const TEXT: HeaderValue = HeaderValue::from_static("text/plain; charset=utf-8");
+const BINARY: HeaderValue = HeaderValue::from_static("application/octet-stream");
 const PROMETHEUS_TEXT: HeaderValue =
     HeaderValue::from_static("text/plain; version=0.0.4; charset=utf-8");
+
+const TRACE_ACCESS: Access = Access::WithoutStore(nilhaven_api::Scope::Admin);
 
 pub(super) struct NodeRoutes<B> {
     backend: Arc<B>,
@@ -83,11 +86,22 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 let (_, body) = authorizer.guard_body(request, Access::Operation).await?;
                 self.set_variant(body).await
             }
+            (&Method::PUT, "/v1/trace") => {
+                let (caller, body) = authorizer.guard_body(request, TRACE_ACCESS).await?;
+                self.start_trace(caller, body).await
+            }
+            (&Method::GET, "/v1/trace") => {
+                authorize(TRACE_ACCESS).await?;
+                let recording = self.backend.get_trace().ok_or_else(|| {
+                    Rejection::new(ProblemCode::NotFound, "the node has no finished recording")
+                })?;
+                Ok(create_response(BINARY, recording))
+            }
             (_, "/healthz" | "/readyz" | "/readyz/queries") => {
                 Ok(reject_method("GET, HEAD, OPTIONS"))
             }
             (_, "/metrics" | "/v1/status") => Ok(reject_method("GET, HEAD")),
-            (_, "/v1/manifest") => Ok(reject_method("GET, HEAD, PUT")),
+            (_, "/v1/manifest" | "/v1/trace") => Ok(reject_method("GET, HEAD, PUT")),
             (_, "/v1/attestation" | "/v1/injection" | "/v1/variant") => Ok(reject_method("PUT")),
             (method, path) => {
                 match assets::create_asset_response(path, self.role, authorizer.oidc.as_deref()) {
@@ -154,6 +168,18 @@ impl<B: NodeBackend> NodeRoutes<B> {
             .set_injection(injection.clone())
             .map_err(|error| Rejection::new(ProblemCode::NotFound, error.to_string()))?;
         Ok(create_json_response(&injection))
+    }
+
+    async fn start_trace(
+        &self,
+        caller: Requester,
+        body: GuardedBody<'_, B>,
+    ) -> Result<Response, Rejection> {
+        let request: TraceRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+        request.validate()?;
+        self.backend.start_trace(request);
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, request.duration_ms, "hop trace requested");
+        Ok(create_json_response(&request))
     }
 
     async fn set_variant(&self, body: GuardedBody<'_, B>) -> Result<Response, Rejection> {

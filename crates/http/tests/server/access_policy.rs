@@ -58,7 +58,7 @@ fn list_policies(is_behind: bool) -> Vec<Policy> {
     add_routes(&[Admin], &[], &[
         "POST /v1/approvals", "GET /v1/tokens", "DELETE /v1/tokens/{name}", "POST /v1/compactions", "POST /v1/rescorings",
         "POST /v1/time-confirmations", "POST /v1/manifest-approvals", "PUT /v1/manifest", "PUT /v1/attestation",
-        "PUT /v1/injection", "PUT /v1/variant", "POST /v1/restore-completions", "POST /v1/backup-checks",
+        "PUT /v1/injection", "PUT /v1/variant", "PUT /v1/trace", "GET /v1/trace", "POST /v1/restore-completions", "POST /v1/backup-checks",
         // These have no report's content, or have it under a key of `POST /v1/backup-keys`.
         "GET /v1/token-backup", "GET /v1/statistics-backup", "GET /v1/dispute-backup",
     ], json!({}));

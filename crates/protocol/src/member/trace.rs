@@ -1,6 +1,7 @@
 //! What a gateway knows of one finished query's path. It holds no identifier, and nothing of another member.
 
 use nilhaven_manifest::NodeId;
+use serde::{Deserialize, Serialize};
 
 use super::links::AggregatorAddress;
 use super::opening::Outcome;
@@ -9,7 +10,7 @@ use crate::query::QueryId;
 use crate::time::Micros;
 
 /// The stage in which a query was when its gateway gave up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
     /// Neither the node nor a sibling reached the committee.
     Blocked,
@@ -24,7 +25,7 @@ pub enum Stage {
 }
 
 /// A query's [`Outcome`], without its sums.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TracedOutcome {
     /// The sums were opened.
     Verdict {
@@ -44,6 +45,8 @@ pub enum TracedOutcome {
 pub struct QueryTrace {
     /// The query.
     pub query_id: QueryId,
+    /// What the node calls this request of it.
+    pub ticket: super::Ticket,
     /// The sibling to which the query was last forwarded.
     pub forwarded_to: Option<NodeId>,
     /// The sibling that forwarded the query to this node.
@@ -75,6 +78,7 @@ impl QueryTrace {
     pub fn new(query_id: QueryId) -> Self {
         Self {
             query_id,
+            ticket: 0,
             forwarded_to: None,
             coordinator: None,
             submission_count: 0,

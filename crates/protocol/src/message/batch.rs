@@ -151,7 +151,7 @@ pub enum StandbyReply {
 }
 
 /// Hop 5: one part of the answer to a [`BatchRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum BatchReply {
     /// The levels of the sender's own member.
     Scores(MaskedValues),

@@ -40,7 +40,7 @@ pub fn list_nodes(bits: NodeBits) -> impl Iterator<Item = u8> + Clone {
 }
 
 /// From a member node to an aggregator node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum MemberMessage {
     /// Asks for a [`Status`].
     Ping(Ping),
@@ -70,7 +70,7 @@ pub enum MemberMessage {
 }
 
 /// From an aggregator node to a member node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum AggregatorMessage {
     /// Answers a ping, or announces a change in the committee.
     Status(Status),

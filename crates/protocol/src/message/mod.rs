@@ -4,7 +4,7 @@ mod audit;
 mod batch;
 mod member_link;
 mod outbox;
-mod packed;
+pub(crate) mod packed;
 mod peer_link;
 mod sibling_link;
 
@@ -38,7 +38,7 @@ const _: () = assert!(
 const _: () = assert!(MAX_MEMBER_NODES as u32 <= NodeBits::BITS);
 
 /// Any message, grouped by the roles that may send and receive it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {
     /// From a member node to an aggregator node.
     Member(MemberMessage),
@@ -55,7 +55,7 @@ pub enum Message {
 }
 
 /// Spreads signed manifests.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum ManifestMessage {
     /// Asks for one version.
     Fetch {
@@ -153,11 +153,18 @@ impl Message {
         receiver: NodeId,
         mut frame: &[u8],
     ) -> impl Iterator<Item = Result<Self, MessageError>> {
+        let frame_length = frame.len();
         std::iter::from_fn(move || {
             let bytes = Some(std::mem::take(&mut frame)).filter(|bytes| !bytes.is_empty())?;
             Some(
                 Self::decode_first(sender, receiver, bytes).map(|(message, length)| {
                     frame = &bytes[length..];
+                    crate::hop_trace::record_received(
+                        [sender, receiver],
+                        &message,
+                        length,
+                        bytes.len() == frame_length,
+                    );
                     message
                 }),
             )

@@ -25,7 +25,7 @@ pub const MAX_HANDOFF_QUERIES: usize = 1_024;
 const _: () = assert!(MAX_PREPARE_KEYS <= MAX_BATCH_TOKENS);
 
 /// To a coordinator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum CoordinatorMessage {
     /// Shows that the sender runs.
     Heartbeat(Heartbeat),
@@ -40,7 +40,7 @@ pub enum CoordinatorMessage {
 }
 
 /// To an acceptor.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum AcceptorMessage {
     /// Paxos phase 1a.
     Prepare(Prepare),

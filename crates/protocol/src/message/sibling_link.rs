@@ -16,7 +16,7 @@ use crate::time::Micros;
 pub const MAX_RETIRED_RUNS: usize = 64;
 
 /// From a member node to a sibling.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum SiblingMessage {
     /// The sender's heartbeat.
     Ping {

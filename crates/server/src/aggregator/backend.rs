@@ -288,6 +288,14 @@ impl NodeBackend for Node {
         Ok(())
     }
 
+    fn start_trace(&self, request: nilhaven_api::TraceRequest) {
+        self.tracer.start_recording(request);
+    }
+
+    fn get_trace(&self) -> Option<Bytes> {
+        self.tracer.get_recording()
+    }
+
     fn set_variant(
         &self,
         variant: &nilhaven_api::Variant,

@@ -39,6 +39,7 @@ const MISMATCH_LOG_INTERVAL: Micros = 10 * SECOND;
 /// A running aggregator node.
 pub struct Node {
     pub variant_base: crate::variant::VariantBase,
+    pub tracer: crate::hop_trace::Tracer,
     pub position: Position,
     pub driver: Arc<Driver<AggregatorNode<DiskStore>>>,
     pub manifests: Arc<Manifests<AggregatorSecrets>>,
@@ -138,6 +139,7 @@ impl Node {
         )?;
         let node = Arc::new(Self {
             variant_base: crate::variant::VariantBase::new(config.local_cluster, tuning),
+            tracer: crate::hop_trace::Tracer::new(config.local_cluster),
             position,
             driver: Driver::new(state, network),
             manifests,

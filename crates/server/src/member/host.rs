@@ -59,6 +59,7 @@ impl Host<MemberNode> for MemberHost {
             }
             MemberEvent::QueryTraced(trace) => {
                 self.metrics.record_trace(&trace);
+                nilhaven_protocol::hop_trace::record_finished_query(&trace);
                 node.faults.record_trace(&trace);
                 node.queries.log.record_trace(trace);
             }

@@ -44,6 +44,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 /// A running member node.
 pub struct Node {
     pub variant_base: crate::variant::VariantBase,
+    pub tracer: crate::hop_trace::Tracer,
     pub log_record_change: Arc<tokio::sync::Notify>,
     /// The member's name and the node's number, such as `m00-1`.
     pub name: String,
@@ -178,6 +179,7 @@ impl Node {
         let driver = Driver::new(state, network);
         let node = Arc::new(Self {
             variant_base: crate::variant::VariantBase::new(config.local_cluster, tuning),
+            tracer: crate::hop_trace::Tracer::new(config.local_cluster),
             log_record_change: Arc::default(),
             name: format!("{organization}-{}", config.node),
             member,

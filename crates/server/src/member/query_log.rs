@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use nilhaven_api::FaultCause;
+use nilhaven_protocol::hop_trace;
 use nilhaven_protocol::member::{QueryTrace, TracedOutcome};
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::Micros;
@@ -125,6 +126,7 @@ impl QueryLog {
 
     /// Records a query that was refused at admission.
     pub fn record_shed_query(&self, query_id: QueryId, now: Micros) {
+        hop_trace::record_event(|| hop_trace::Event::Shed(hop_trace::hash_query_id(query_id)));
         self.shed_queries
             .push_entry(self.create_entry(query_id, now, ()));
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use nilhaven_config::TlsIdentity;
 use nilhaven_manifest::{Manifest, NodeId};
+use nilhaven_protocol::hop_trace;
 use nilhaven_publishing::{FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL};
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Poller, Trust};
 
@@ -117,6 +118,14 @@ impl Links {
             }
             std::future::poll_fn(|context| self.poller.poll_ready(context)).await;
             self.poller.transfer_frames(|event| {
+                if let Event::Frame(peer, frame) = &event {
+                    let name = nilhaven_publishing::get_message_name(*peer, self.local, frame);
+                    hop_trace::count_message(
+                        ["Tables", name.unwrap_or("Dispute")],
+                        frame.len(),
+                        true,
+                    );
+                }
                 (self.events).push_back(event.map_payload(|frame| frame.into_owned().into()))
             });
             // A bulk transfer must not starve the thread's other tasks.

@@ -194,6 +194,10 @@ impl Collection {
         if closed.is_empty() {
             return;
         }
+        if crate::hop_trace::is_on() {
+            let indices = Vec::from_iter(covered.clone().map(|cover| cover.0));
+            self.trace_closing(closed.iter().map(|query| query.key), Some(&indices));
+        }
         let read_value = |index: usize, position: usize| match &self.members[index].scores {
             Some(scores) => scores.values[slots[position]],
             None => {
@@ -238,6 +242,7 @@ impl Collection {
 
     /// Ends queries that cannot get k live members. Only a refusal that any coordinator would give is final.
     pub(super) fn refuse_queries(&self, queries: &[OpenQuery], context: &mut Context<'_>) {
+        self.trace_closing(queries.iter().map(|query| query.key), None);
         if context.shortfall_version == Some(self.batch.manifest_version) {
             let entries = queries
                 .iter()

@@ -27,6 +27,7 @@ use self::request::{Progress, Request, RequestOutput, Waiter};
 use super::gateway::Ticket;
 use super::links::{AggregatorAddress, KeyState};
 use super::node::{Context, MemberEvent};
+use crate::hop_trace;
 use crate::message::{MAX_ELEMENTS, MAX_MERGED_ELEMENTS, Rejection};
 use crate::node::DroppedWork;
 use crate::query::PerIdentifier;
@@ -225,6 +226,9 @@ impl Tokenizer {
                     .take_if(|_| index + 1 == purpose.get_request_size());
                 (request_id, index)
             });
+            if hop_trace::is_sampled(request_id) {
+                hop_trace::record_event(|| hop_trace::Event::JoinedRequest(ticket, request_id));
+            }
             let request = self.requests.get_mut(&request_id);
             request
                 .expect("a pending identifier has a request")
