@@ -23,6 +23,9 @@ pub struct Declaration {
     pub identifiers_per_day: Option<u64>,
     /// The total number of identifiers that the member imports, over all of its imports.
     pub import_identifiers: Option<u64>,
+    /// The region whose committees the member agrees to query through. Their batches show every member that region.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
 }
 
 /// Holders by member name. If either list has no eligible member, the owner has no holders.
@@ -41,16 +44,19 @@ impl Declaration {
         *self == Self::default()
     }
 
+    /// Returns [`Self::identifiers_per_day`], or its default.
+    pub fn get_daily_volume(&self) -> u64 {
+        self.identifiers_per_day
+            .unwrap_or(DEFAULT_IDENTIFIERS_PER_DAY)
+    }
+
     /// Returns the budget for the declared volumes, or for the default ones.
     pub fn compute_oprf_budget(&self) -> OprfBudget {
-        let per_day = self
-            .identifiers_per_day
-            .unwrap_or(DEFAULT_IDENTIFIERS_PER_DAY);
         let import_total = self
             .import_identifiers
             .unwrap_or(DEFAULT_IMPORT_IDENTIFIERS);
         OprfBudget {
-            per_day: per_day
+            per_day: (self.get_daily_volume())
                 .saturating_mul(BUDGET_FACTOR)
                 .saturating_add(CANARIES_PER_DAY),
             import_total: import_total.saturating_mul(BUDGET_FACTOR),

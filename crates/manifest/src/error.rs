@@ -110,6 +110,11 @@ pub enum SuccessionError {
     /// Query IDs that a committee may have decided would move to another committee.
     #[error("routing entries can only be appended; an earlier entry was changed or removed")]
     RoutingRewritten,
+    /// The same for the IDs of one member.
+    #[error(
+        "the home of member {0} can change only with a new routing entry, and only to the committees that it adds"
+    )]
+    HomeRewritten(MemberId),
     /// A changed enrolment is not newer than the one that it replaces.
     #[error("the enrolment of {0:?} changed without a higher serial")]
     StaleEnrolment(String),

@@ -5,6 +5,9 @@
 //! [`SealedSealingKey`], and a majority of aggregators signs the whole. Whoever assembles or
 //! signs a manifest therefore cannot substitute a key or a secret of another organization.
 
+#[macro_use]
+mod validation;
+
 mod blob;
 pub mod cohorts;
 mod declaration;
@@ -14,6 +17,8 @@ mod error;
 mod exposure;
 mod grouping;
 mod holders;
+mod home_balance;
+mod homes;
 mod ids;
 mod manifest;
 mod policy;
@@ -23,7 +28,6 @@ mod statement;
 mod succession;
 mod sum_span;
 pub mod testing;
-mod validation;
 mod weakening;
 
 pub use blob::Blob;
@@ -33,6 +37,7 @@ pub use error::{ManifestError, SuccessionError};
 pub use exposure::{Disclosure, Exposure};
 pub use grouping::{Grouping, MIN_ACTIVATED_MEMBERS};
 pub use holders::{Holders, MAX_HOLDERS_PER_KIND};
+pub use homes::{CommitteeLoad, Home, HomeAssignment, MIN_HOME_MEMBERS};
 pub use ids::{MAX_MEMBER_NODES, MemberId, NodeId};
 pub use manifest::{AggregatorEntry, Manifest, MemberEntry, OprfKey, Quotas, RoutingEntry, Terms};
 pub use policy::{Policy, Verdict};

@@ -6,8 +6,8 @@ use nilhaven_crypto::{oprf::PublicKeys, signing::Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Declaration, Enrolment, MemberId, OrganizationKeys, Policy, Role, SealedSealingKey,
-    SealedSeeds, Signed, hash_value, statement::hash_json,
+    Blob, Declaration, Enrolment, HomeAssignment, MemberId, OrganizationKeys, Policy, Role,
+    SealedSealingKey, SealedSeeds, Signed, hash_value, statement::hash_json,
 };
 
 /// One version of a consortium's membership, keys and rules.
@@ -48,6 +48,13 @@ pub struct Manifest {
     pub normalization_version: u16,
     /// The committee count for each range of query ID timestamps, in ascending order.
     pub routing: Vec<RoutingEntry>,
+    /// The committees of each member that has an assignment, in ascending order of time. Those of a
+    /// removed member stay, so that its IDs keep their committees.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub homes: BTreeMap<MemberId, Vec<HomeAssignment>>,
+    /// The region of each committee that serves only members that have declared it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub committee_regions: BTreeMap<u8, String>,
     /// Every ID below this one has been assigned, possibly to a member that has since left.
     pub next_member_id: u16,
     /// The public side of the threshold OPRF key.
@@ -248,12 +255,12 @@ impl Manifest {
         u8::try_from(counts.min().unwrap_or(0)).unwrap_or(u8::MAX)
     }
 
-    /// Returns the number of committees in the last routing entry, which share each member's OPRF rates and budgets.
+    /// Returns the number of committees in the last routing entry, which share each member's import rate and budget.
     pub fn count_routed_committees(&self) -> u8 {
         self.get_committee_count_at(u64::MAX)
     }
 
-    /// Returns the number of committees that query IDs with `timestamp_ms` are spread over.
+    /// Returns the number of committees that own query IDs with `timestamp_ms`.
     pub fn get_committee_count_at(&self, timestamp_ms: u64) -> u8 {
         self.routing
             .iter()
@@ -273,14 +280,20 @@ impl Manifest {
     /// [`Self::roster`] and [`MemberEntry::declaration`], format 3 [`Self::authenticates_sums`],
     /// and format 4 [`MemberEntry::is_staged`], [`Declaration::shares_details`],
     /// [`Self::cohort_successors`],
-    /// [`Self::max_report_age_days`] and [`Self::recommended_scorer`], and format 5
-    /// [`Self::allows_former_report_age`] and [`Declaration::assumes_no_aggregator`].
+    /// [`Self::max_report_age_days`] and [`Self::recommended_scorer`], format 5
+    /// [`Self::allows_former_report_age`] and [`Declaration::assumes_no_aggregator`], and format 6
+    /// [`Self::homes`], [`Self::committee_regions`] and [`Declaration::region`].
     pub fn get_format(&self) -> u32 {
         let has_declaration = self
             .members
             .iter()
             .any(|entry| !entry.declaration.is_empty());
-        if self.allows_former_report_age
+        if !self.homes.is_empty()
+            || !self.committee_regions.is_empty()
+            || (self.members.iter()).any(|entry| entry.declaration.region.is_some())
+        {
+            6
+        } else if self.allows_former_report_age
             || (self.members.iter()).any(|entry| entry.declaration.assumes_no_aggregator)
         {
             5
@@ -343,6 +356,8 @@ impl Manifest {
             retention_s: terms.retention_s,
             normalization_version: nilhaven_identifier::NORMALIZATION_VERSION,
             routing: Vec::new(),
+            homes: BTreeMap::new(),
+            committee_regions: BTreeMap::new(),
             next_member_id: 0,
             oprf: OprfKey {
                 key_version: 1,

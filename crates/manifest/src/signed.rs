@@ -9,7 +9,7 @@ use crate::{Manifest, ManifestError};
 
 /// The largest encoded manifest. 1,024 members with 7 aggregators need about 8 MiB.
 pub const MAX_MANIFEST_BYTES: usize = 12 << 20;
-const MAX_FORMAT_VERSION: u32 = 5;
+const MAX_FORMAT_VERSION: u32 = 6;
 
 /// One aggregator's approval of a manifest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,6 +185,7 @@ impl Manifest {
             None => return Err(ManifestError::NotGenesis(self.version)),
         }
         self.validate()?;
+        self.check_new_homes(previous)?;
         for entry in &self.aggregators {
             entry.to_enrolment(&self.consortium).verify_enrolment()?;
         }

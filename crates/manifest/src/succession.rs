@@ -47,6 +47,7 @@ impl Manifest {
                 self.next_member_id,
             )));
         }
+        self.check_home_succession(previous)?;
         self.check_roster_succession(previous)?;
         for entry in &self.members {
             self.check_member_succession(entry, previous)?;

@@ -114,6 +114,9 @@ impl Enrolment {
             "table_capacity",
             "that of {name} exceeds {MAX_DECLARED_CAPACITY}"
         );
+        if let Some(region) = &declaration.region {
+            validate_name("region", region)?;
+        }
         let Some(holders) = &declaration.holders else {
             return Ok(());
         };
@@ -154,6 +157,7 @@ impl Manifest {
         self.validate_organizations()?;
         self.validate_cohorts()?;
         self.validate_routing()?;
+        self.validate_homes()?;
         self.validate_secrets()?;
         let (min_responders, member_count) = (self.min_responders, self.list_counted_ids().count());
         require!(
@@ -221,8 +225,8 @@ impl Manifest {
             require!(
                 entry.quotas.queries_per_s >= 1 && entry.quotas.oprf_per_s >= 1,
                 "quotas",
-                "queries_per_s and oprf_per_s of member {} must be at least 1",
-                entry.id
+                "queries_per_s and oprf_per_s of {} must be at least 1",
+                entry.name
             );
         }
 

@@ -3,7 +3,7 @@
 mod checks;
 
 use checks::{GENESIS_HASH, check_mutated_genesis};
-use nilhaven_manifest::{MAX_MANIFEST_BYTES, ManifestError, SignedManifest};
+use nilhaven_manifest::{Home, MAX_MANIFEST_BYTES, ManifestError, MemberId, SignedManifest};
 use proptest::prelude::*;
 
 const GENESIS: &[u8] = include_bytes!("fixtures/v1-genesis.json");
@@ -83,6 +83,27 @@ fn format_5_keeps_its_hash_signatures_and_bytes() {
 }
 
 #[test]
+fn format_6_keeps_its_hash_signatures_and_bytes() {
+    let text = include_str!("fixtures/v6-genesis.json");
+    let genesis = SignedManifest::from_bytes(text.as_bytes()).unwrap();
+    genesis.verify_genesis().unwrap();
+    assert_eq!(genesis.to_bytes(), text.as_bytes());
+    let home = genesis.manifest().get_home(MemberId(1), 0);
+    assert_eq!(home, Home::Listed(&[1, 2]));
+    for (field, edited) in [
+        ("\"format\": 6", "\"format\": 5"),
+        ("\"1\": \"west\",", ""),
+        ("            1,\n", "            2,\n"),
+    ] {
+        let result = SignedManifest::from_bytes(text.replace(field, edited).as_bytes());
+        assert!(
+            result.and_then(|signed| signed.verify_genesis()).is_err(),
+            "{field}"
+        );
+    }
+}
+
+#[test]
 fn a_version_of_format_4_may_follow_each_earlier_format() {
     let fixtures = [
         GENESIS,
@@ -113,8 +134,8 @@ fn reformatting_the_json_keeps_the_hash() {
 fn unreadable_input_names_its_cause() {
     let parse = |bytes: &[u8]| SignedManifest::from_bytes(bytes).unwrap_err();
     assert!(matches!(
-        parse(br#"{"format": 6, "other": 1}"#),
-        ManifestError::UnsupportedFormat(6)
+        parse(br#"{"format": 7, "other": 1}"#),
+        ManifestError::UnsupportedFormat(7)
     ));
     assert!(matches!(
         parse(&vec![b' '; MAX_MANIFEST_BYTES + 1]),

@@ -1,7 +1,7 @@
 //! What identifies a query, and the values derived from that identity.
 
 use nilhaven_crypto::{FingerprintKey, Label};
-use nilhaven_manifest::{Manifest, MemberId};
+use nilhaven_manifest::{Home, Manifest, MemberId};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
@@ -48,25 +48,36 @@ impl QueryKey {
         }
     }
 
-    /// Returns the committee that owns the register. The result depends only on the routing entry
-    /// for the ID's timestamp, and an entry with more committees moves keys to the new ones only.
+    /// Returns the committee that owns the register. The result depends only on the member's home
+    /// for the ID's timestamp, and a later manifest moves keys to added committees only.
     pub fn select_committee(&self, manifest: &Manifest) -> u8 {
-        let committee_count = manifest.get_committee_count_at(self.query_id.get_timestamp_ms());
-        if committee_count == 1 {
-            return 0;
+        let compute_hash = || {
+            blake3::Hasher::new()
+                .update(b"nilhaven committee 1")
+                .update(&self.query_id.0)
+                .update(&self.member.0.to_le_bytes())
+                .finalize_xof()
+        };
+        match manifest.get_home(self.member, self.query_id.get_timestamp_ms()) {
+            Home::Listed(&[committee]) => committee,
+            // Responders never see the ID. If its timestamp decided, they could tell whose turn a committee has.
+            Home::Listed(committees) => {
+                let mut bytes = [0; 4];
+                compute_hash().fill(&mut bytes);
+                committees[u32::from_le_bytes(bytes) as usize % committees.len()]
+            }
+            Home::Hashed(bits) if bits.is_power_of_two() => bits.ilog2() as u8,
+            // Rendezvous hashing: each committee's weight is one word of the key's hash.
+            home @ Home::Hashed(bits) => {
+                let mut weights: SmallVec<[[u8; 4]; 16]> =
+                    smallvec![[0; 4]; bits.ilog2() as usize + 1];
+                // Each call of `fill` takes at least one compression.
+                compute_hash().fill(weights.as_flattened_mut());
+                (home.list_committees())
+                    .max_by_key(|&committee| weights[usize::from(committee)])
+                    .unwrap_or_default()
+            }
         }
-        // Rendezvous hashing: each committee's weight is one word of the key's hash.
-        let mut weights: SmallVec<[[u8; 4]; 16]> = smallvec![[0; 4]; committee_count.into()];
-        // Each call of `fill` takes at least one compression.
-        blake3::Hasher::new()
-            .update(b"nilhaven committee 1")
-            .update(&self.query_id.0)
-            .update(&self.member.0.to_le_bytes())
-            .finalize_xof()
-            .fill(weights.as_flattened_mut());
-        (0..committee_count)
-            .max_by_key(|&committee| weights[usize::from(committee)])
-            .unwrap_or_default()
     }
 
     /// Derives the labels of the query's identifiers.

@@ -4,7 +4,7 @@ use nilhaven_crypto::sealing::SealedToken;
 use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_crypto::{FingerprintKey, Label};
 use nilhaven_manifest::testing::generate_consortium;
-use nilhaven_manifest::{Manifest, MemberId, RoutingEntry};
+use nilhaven_manifest::{HomeAssignment, Manifest, MemberId, RoutingEntry};
 use nilhaven_protocol::decision_store::hash_vote;
 use nilhaven_protocol::message::Batch;
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
@@ -134,6 +134,38 @@ fn added_committees_take_equal_shares_and_no_key_moves_between_older_ones() {
         key_counts.iter().all(|count| (1850..2150).contains(count)),
         "{key_counts:?}"
     );
+}
+
+#[test]
+fn the_committees_of_a_listed_home_are_pinned_and_get_their_shares() {
+    let mut manifest = create_manifest(4);
+    let home = HomeAssignment {
+        from_ms: UNIX_MS,
+        committees: vec![3, 1, 1, 2],
+    };
+    manifest.homes.insert(MemberId(258), vec![home]);
+    let committees = Vec::from_iter(
+        (0..4000).map(|serial| create_key(UNIX_MS, serial).select_committee(&manifest)),
+    );
+    assert_eq!(committees[..12], [2, 3, 3, 1, 3, 1, 3, 1, 2, 1, 2, 2]);
+    let counts =
+        [0, 1, 2, 3].map(|number| committees.iter().filter(|&&each| each == number).count());
+    assert_eq!(counts.map(|count| (count + 100) / 200), [0, 10, 5, 5]);
+    assert_eq!(create_key(UNIX_MS - 1, 0).select_committee(&manifest), 0);
+}
+
+#[test]
+fn a_hash_gives_no_key_to_a_regional_committee_and_moves_none_because_of_it() {
+    let mut manifests = [2, 4].map(create_manifest);
+    manifests[1].committee_regions.insert(2, "west".to_owned());
+    let mut key_counts = [0; 4];
+    for serial in 0..3000 {
+        let [before, after] = (manifests.each_ref())
+            .map(|manifest| create_key(UNIX_MS, serial).select_committee(manifest));
+        assert!(after == before || after == 3, "{before} to {after}");
+        key_counts[usize::from(after)] += 1;
+    }
+    assert!((900..1100).contains(&key_counts[3]), "{key_counts:?}");
 }
 
 #[test]

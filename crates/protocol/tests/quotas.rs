@@ -1,8 +1,8 @@
 //! Per-member rate limits.
 
 use nilhaven_crypto::oprf::Element;
-use nilhaven_manifest::MemberId;
 use nilhaven_manifest::testing::generate_consortium;
+use nilhaven_manifest::{CANARIES_PER_DAY, HomeAssignment, MemberId};
 use nilhaven_protocol::aggregator::{Quotas, Resource, Usage};
 use nilhaven_protocol::consortium::Consortium;
 use nilhaven_protocol::message::{Allowance, Evaluate};
@@ -138,6 +138,86 @@ fn a_committee_has_a_share_of_the_oprf_rate_only_once_it_is_routed() {
             expected
         );
     }
+}
+
+/// Has four committees. The home of [`MEMBER`] is 1, 1, 1 and 2, and from 5 s on only 3.
+fn create_consortium_with_homes(import_per_s: u32) -> Consortium {
+    let mut manifest = create_consortium(4).manifest;
+    let mut added = manifest.routing[0];
+    (added.from_ms, manifest.routing[0].committee_count) = (5_000, 3);
+    manifest.routing.push(added);
+    let homes =
+        [(0, vec![1, 1, 1, 2]), (5_000, vec![3])].map(|(from_ms, committees)| HomeAssignment {
+            from_ms,
+            committees,
+        });
+    manifest.homes.insert(MEMBER, homes.into());
+    manifest.members[0].quotas.import_per_s = import_per_s;
+    manifest.members[0].declaration.identifiers_per_day = Some(10_000_000);
+    manifest.members[0].declaration.import_identifiers = Some(2_000_000);
+    Consortium::new(manifest)
+}
+
+/// Returns the elements that each committee grants of 4,000 requests, which are `interval` apart.
+fn count_granted_elements(
+    consortium: &Consortium,
+    unix_ms: u64,
+    request: &Evaluate,
+    interval: u64,
+) -> [usize; 4] {
+    [0, 1, 2, 3].map(|committee| {
+        let mut quotas = Quotas::new(committee);
+        quotas.unix_ms = unix_ms;
+        let grants = (0..4000).filter(|index| {
+            quotas.try_charge_evaluation(consortium, MEMBER, request, index * interval)
+        });
+        request.elements.len() * grants.count()
+    })
+}
+
+#[test]
+fn the_committees_of_a_home_share_the_whole_rate_and_others_grant_only_canaries() {
+    let consortium = create_consortium_with_homes(0);
+    for (unix_ms, allowance, element_count, expected) in [
+        (4_999, Allowance::Live, 10, [0, 750, 250, 0]),
+        (4_999, Allowance::Background, 10, [0, 750, 250, 0]),
+        (5_000, Allowance::Live, 10, [0, 0, 0, 1000]),
+        (5_000, Allowance::Live, 1, [4, 4, 4, 1000]),
+    ] {
+        let request = create_request(allowance, element_count, false);
+        let counts = count_granted_elements(&consortium, unix_ms, &request, 0);
+        // The last request of a burst may exceed it.
+        let is_close = |(count, expected)| (expected..=expected * 102 / 100).contains(&count);
+        assert!(counts.into_iter().zip(expected).all(is_close), "{counts:?}");
+    }
+    let mut quotas = Quotas::new(2);
+    let times = std::iter::repeat_n(0, 500);
+    assert_eq!(count_grants(&mut quotas, &consortium, times), 25);
+}
+
+#[test]
+fn a_former_home_still_serves_retries() {
+    let mut quotas = Quotas::new(1);
+    quotas.unix_ms = 5_000;
+    let (consortium, times) = (create_consortium_with_homes(0), std::iter::repeat_n(0, 500));
+    assert_eq!(count_grants(&mut quotas, &consortium, times), 25);
+}
+
+#[test]
+fn homes_change_no_total_budget_and_a_fallback_spends_that_of_imports() {
+    let mut manifest = create_consortium_with_homes(u32::MAX).manifest;
+    manifest.members[0].quotas.oprf_per_s = u32::MAX;
+    let consortium = Consortium::new(manifest);
+    let count_millions = |allowance| {
+        let request = create_request(allowance, 10_000, false);
+        let counts = count_granted_elements(&consortium, 0, &request, MILLISECOND);
+        counts.map(|count| count as f64 / 1e6)
+    };
+    assert_eq!(count_millions(Allowance::Import), [1.0; 4]);
+    let [fallback, first, second, _] = count_millions(Allowance::Live);
+    let expected = 20.0 + 4.0 * CANARIES_PER_DAY as f64 / 1e6;
+    assert!((first + second - expected).abs() < 0.02, "{first} {second}");
+    assert_eq!(fallback, 1.0);
 }
 
 #[test]

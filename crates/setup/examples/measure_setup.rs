@@ -28,7 +28,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         let terms = Terms::for_member_count(member_count);
         print!("| {member_count} | {aggregator_count} |");
         let mut consortium = time_operation(|| {
-            LocalConsortium::create(directory.path(), member_count, &addresses, terms)
+            LocalConsortium::create(
+                directory.path(),
+                member_count,
+                &addresses,
+                terms,
+                &Default::default(),
+            )
         })?;
         let bytes = consortium.get_manifest().to_bytes();
         print!(" {} |", bytes.len() / 1024);

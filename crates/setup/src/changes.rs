@@ -51,6 +51,11 @@ pub struct ManifestChanges {
     pub quotas: QuotaChange,
     /// A routing entry to append.
     pub add_routing: Option<RoutingEntry>,
+    /// Added committees, each with the region whose members alone query through it.
+    pub committee_regions: Vec<(u8, String)>,
+    /// Assigns no homes outside the regions, so that a member without one uses every common committee.
+    /// That hides the asker among all members, and costs more packets; see `journal/design/home-committees.md`.
+    pub skips_homes: bool,
 }
 
 /// New values for some of the fields of [`Quotas`].
@@ -148,6 +153,9 @@ impl ManifestChanges {
         }
         for (names, is_staged) in [(&self.add_members, false), (&self.stage_members, true)] {
             for name in names {
+                if draft.find_member(name).is_some() {
+                    return Err(SetupError::AlreadyMember(name.clone()));
+                }
                 let enrolment = exchange.read_enrolment(name)?;
                 check_enrolment(&enrolment.statement, &draft.consortium, Role::Member)?;
                 draft.add_member(enrolment, Quotas::default());
@@ -194,6 +202,7 @@ impl ManifestChanges {
         assign_if_some(&mut draft.retention_s, self.retention_s);
         draft.authenticates_sums |= self.authenticate_sums;
         draft.routing.extend(self.add_routing);
+        (draft.committee_regions).extend(self.committee_regions.iter().cloned());
         self.quotas.apply_to(draft)
     }
 

@@ -39,6 +39,9 @@ pub enum SetupError {
     /// The exchange has an enrolment under the name of a new organization.
     #[error("an organization named {0} is already enrolled in the exchange")]
     NameTaken(String),
+    /// A draft adds or stages a listed member.
+    #[error("{0} is already a member")]
+    AlreadyMember(String),
     /// The step belongs to the other role.
     #[error("{name} does not have the role {expected}, which this step requires")]
     WrongRole {

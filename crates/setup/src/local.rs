@@ -12,6 +12,7 @@ use nilhaven_config::{ApiToken, ConfigError, MANIFEST_DIRECTORY_NAME, ManifestDi
 use nilhaven_crypto::oprf::KeyShare;
 use nilhaven_manifest::{Declaration, ManifestError, NodeId, Role, SignedManifest, Terms};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Exchange, ManifestChanges, Organization, Profile, SetupError, ceremony, proposal::Proposal,
@@ -20,6 +21,35 @@ use crate::{
 const CONSORTIUM_NAME: &str = "local";
 /// What every member declares, so that no benchmark exhausts an OPRF budget.
 const DECLARED_VOLUME: u64 = 1_000_000_000_000;
+
+/// What a founding member declares about its queries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberTraffic {
+    /// Its rate in proportion to the other members'; about 1 on average.
+    pub relative_volume: f64,
+    /// See [`Declaration::region`].
+    pub region: Option<String>,
+}
+
+impl Default for MemberTraffic {
+    fn default() -> Self {
+        Self {
+            relative_volume: 1.0,
+            region: None,
+        }
+    }
+}
+
+/// What decides the founding members' home committees.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HomeTerms {
+    /// That of the first members. The others have the default.
+    pub member_traffic: Vec<MemberTraffic>,
+    /// See [`ManifestChanges::committee_regions`].
+    pub committee_regions: Vec<(u8, String)>,
+    /// See [`ManifestChanges::skips_homes`].
+    pub skips_homes: bool,
+}
 
 /// A directory with `exchange/` and one `organizations/NAME/` per organization.
 #[derive(Clone, Debug)]
@@ -41,6 +71,7 @@ fn enrol_organization(
     name: &str,
     role: Role,
     addresses: &[String],
+    traffic: &MemberTraffic,
 ) -> Result<Organization, SetupError> {
     let volume = (role == Role::Member).then_some(DECLARED_VOLUME);
     let profile = Profile {
@@ -50,7 +81,9 @@ fn enrol_organization(
         addresses: addresses.to_vec(),
         declaration: Declaration {
             shares_details: role == Role::Member,
-            identifiers_per_day: volume,
+            identifiers_per_day: volume
+                .map(|volume| (volume as f64 * traffic.relative_volume) as u64),
+            region: traffic.region.clone(),
             import_identifiers: volume,
             ..Declaration::default()
         },
@@ -68,11 +101,18 @@ impl LocalConsortium {
         member_count: u16,
         aggregator_addresses: &[Vec<String>],
         terms: Terms,
+        home_terms: &HomeTerms,
     ) -> Result<Self, SetupError> {
         let exchange = get_exchange(directory);
         let aggregators = (aggregator_addresses.par_iter().enumerate())
             .map(|(index, addresses)| {
-                enrol_organization(directory, &format!("a{index}"), Role::Aggregator, addresses)
+                enrol_organization(
+                    directory,
+                    &format!("a{index}"),
+                    Role::Aggregator,
+                    addresses,
+                    &MemberTraffic::default(),
+                )
             })
             .collect::<Result<Vec<_>, _>>()?;
         (aggregators.par_iter())
@@ -84,8 +124,17 @@ impl LocalConsortium {
             add_members: (0..member_count)
                 .map(|index| format!("m{index:02}"))
                 .collect(),
+            committee_regions: home_terms.committee_regions.clone(),
+            skips_homes: home_terms.skips_homes,
             ..terms.into()
         };
+        (changes
+            .add_members
+            .par_iter()
+            .zip(&home_terms.member_traffic))
+        .try_for_each(|(name, traffic)| {
+            enrol_organization(directory, name, Role::Member, &[], traffic).map(drop)
+        })?;
         let latest = sign_next_version(directory, &changes)?;
         Ok(Self {
             directory: directory.to_owned(),
@@ -201,7 +250,16 @@ fn sign_next_version(
         |name: &str| Organization::open(&get_organization_path(directory, name));
     (changes.add_members.par_iter())
         .filter(|name| !get_organization_path(directory, name).exists())
-        .try_for_each(|name| enrol_organization(directory, name, Role::Member, &[]).map(drop))?;
+        .try_for_each(|name| {
+            enrol_organization(
+                directory,
+                name,
+                Role::Member,
+                &[],
+                &MemberTraffic::default(),
+            )
+            .map(drop)
+        })?;
 
     let proposal = Proposal::create(&exchange, changes, true)?;
     let draft = proposal.get_draft();

@@ -99,7 +99,7 @@ impl Proposal {
         if directory.join(DRAFT_FILE).exists() && !replace {
             return Err(SetupError::DraftExists);
         }
-        let draft = match &previous {
+        let mut draft = match &previous {
             Some(previous) => {
                 let mut draft = previous.manifest().draft_successor();
                 changes.apply_to(&mut draft, exchange)?;
@@ -116,6 +116,9 @@ impl Proposal {
             None => draft_genesis(exchange, changes)?,
         };
         draft.validate_draft()?;
+        let previous_manifest = previous.as_ref().map(SignedManifest::manifest);
+        draft.assign_homes(previous_manifest, !changes.skips_homes);
+        draft.check_new_homes(previous_manifest)?;
         fs::remove_dir_all(&directory)
             .and_then(|()| fs::create_dir(&directory))
             .map_err(ConfigError::wrap_io("clear", &directory))?;

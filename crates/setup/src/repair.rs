@@ -237,9 +237,14 @@ mod tests {
     fn sums_from_different_mask_keys_store_no_share() {
         let root = tempfile::tempdir().unwrap();
         let addresses = [1, 2, 3].map(|port| vec![format!("127.0.0.1:{port}")]);
-        let consortium =
-            LocalConsortium::create(root.path(), 4, &addresses, Terms::for_member_count(4))
-                .unwrap();
+        let consortium = LocalConsortium::create(
+            root.path(),
+            4,
+            &addresses,
+            Terms::for_member_count(4),
+            &Default::default(),
+        )
+        .unwrap();
         let exchange = consortium.get_exchange();
         let [target, a1, a2] =
             ["a0", "a1", "a2"].map(|name| consortium.open_organization(name).unwrap());

@@ -58,7 +58,33 @@ pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
         ),
     ];
     let applicable = conditions.into_iter().filter(|(applies, _)| *applies);
-    applicable.map(|(_, text)| text.to_owned()).collect()
+    let small_committee = manifest
+        .find_small_committee(None)
+        .map(|(committee, count)| {
+            format!(
+                "only {count} members query through committee {committee}, so its batches show \
+             that one of them asks"
+            )
+        });
+    (applicable.map(|(_, text)| text.to_owned()))
+        .chain(small_committee)
+        .collect()
+}
+
+/// Lists what `manifest` takes from members that have not asked for it, compared with `previous`.
+pub fn list_change_warnings(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
+    let list_withholders = |version: &Manifest| {
+        let withholders = (version.members.iter())
+            .filter(|entry| !entry.is_staged && !entry.declaration.shares_details);
+        Vec::from_iter(withholders.map(|entry| entry.name.as_str())).join(", ")
+    };
+    let names = list_withholders(manifest);
+    let ends_details = !names.is_empty() && list_withholders(previous).is_empty();
+    Vec::from_iter(ends_details.then(|| {
+        format!(
+            "this version ends flag details for every member, because these do not share theirs: {names}"
+        )
+    }))
 }
 
 /// Names the members whose levels a querier can compute from its sums under `manifest` and under the chain `earlier`.
@@ -210,6 +236,9 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
     }
     let new_routing = manifest.routing.iter().skip(previous.routing.len());
     changes.extend(new_routing.map(|entry| format!("route to {}", format_routing(entry))));
+    let old_homes = list_homes(previous);
+    let new_homes = list_homes(manifest).into_iter();
+    changes.extend(new_homes.filter(|line| !old_homes.contains(line)));
     changes
 }
 
@@ -278,6 +307,9 @@ fn format_declaration(declaration: &Declaration) -> String {
     if let Some(capacity) = declaration.table_capacity {
         text += &format!(", table capacity {capacity}");
     }
+    if let Some(region) = &declaration.region {
+        text += &format!(", region {region}");
+    }
     if declaration.shares_details {
         text += ", shares details";
     }
@@ -340,6 +372,32 @@ fn list_successors(manifest: &Manifest) -> Vec<String> {
     (0..manifest.cohorts.len())
         .filter_map(format_line)
         .collect()
+}
+
+/// Returns the lines that show each committee's declared load and members under the last routing entry.
+fn list_homes(manifest: &Manifest) -> Vec<String> {
+    let loads = manifest.compute_committee_loads();
+    if loads.len() == 1 && manifest.committee_regions.is_empty() {
+        return Vec::new();
+    }
+    let total: f64 = loads.iter().map(|load| load.identifiers_per_day).sum();
+    let format_percent = |part: f64, whole: f64| format!("{:.0}%", 100.0 * part / whole.max(1.0));
+    let committees = (0..).zip(&loads).map(|(committee, load)| {
+        let region = manifest.committee_regions.get(&committee);
+        format!(
+            "committee {committee}{}: {} members, {} of the declared volume, {} of that from one member",
+            region.map_or(String::new(), |region| format!(" (region {region})")),
+            load.member_count,
+            format_percent(load.identifiers_per_day, total),
+            format_percent(load.max_member_identifiers, load.identifiers_per_day),
+        )
+    });
+    let homes = manifest.members.iter().filter_map(|entry| {
+        let home = manifest.homes.get(&entry.id)?.last()?;
+        let committees = Vec::from_iter(home.committees.iter().map(u8::to_string));
+        Some(format!("home of {}: {}", entry.name, committees.join("+")))
+    });
+    committees.chain(homes).collect()
 }
 
 fn format_routing(entry: &RoutingEntry) -> String {
@@ -426,8 +484,8 @@ impl Display for Summary<'_> {
                 format_declaration(&entry.declaration)
             )?;
         }
-        list_holders(manifest)
-            .iter()
+        (list_homes(manifest).iter())
+            .chain(&list_holders(manifest))
             .try_for_each(|line| writeln!(output, "{line}"))
     }
 }

@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use nilhaven_cluster::{ClusterFile, ClusterSpec, Hosts, NodeInfo, PreparedCluster};
+use nilhaven_cluster::{
+    ClusterFile, ClusterSpec, HomeTerms, Hosts, MemberTraffic, NodeInfo, PreparedCluster,
+};
 use nilhaven_manifest::NodeId;
 use nilhaven_scoring::ScoringInjection;
 use nilhaven_transport::LinkDelays;
@@ -31,6 +33,7 @@ pub fn create_cluster_spec(
         nodes_per_member: consortium.nodes_per_member,
         aggregators: consortium.aggregators,
         committees: consortium.committees,
+        homes: create_home_terms(workload),
         min_responders: consortium.min_responders,
         cohort_size: consortium.cohort_size,
         retention_s: consortium.retention_s,
@@ -48,6 +51,27 @@ pub fn create_cluster_spec(
         spec.scoring_injection = Some(create_scoring_injection(workload));
     }
     spec
+}
+
+/// Lets each member declare its share of the queries.
+fn create_home_terms(workload: &Workload) -> HomeTerms {
+    let consortium = &workload.consortium;
+    if consortium.committees == 1 {
+        return HomeTerms::default();
+    }
+    let weights =
+        (1..=consortium.members).map(|rank| f64::from(rank).powf(-workload.queries.member_skew));
+    let mean_weight = weights.clone().sum::<f64>() / f64::from(consortium.members);
+    let create_traffic = |weight: f64| MemberTraffic {
+        // The declared volume is also a budget, which no member may exhaust.
+        relative_volume: (weight / mean_weight).max(0.01),
+        region: None,
+    };
+    HomeTerms {
+        member_traffic: weights.map(create_traffic).collect(),
+        committee_regions: Vec::new(),
+        skips_homes: consortium.homes == Some(false),
+    }
 }
 
 /// Returns the scoring delays of member 0's node 0.

@@ -56,6 +56,7 @@ pub(crate) fn create_keys(
         spec.members,
         &addresses,
         terms,
+        &spec.homes,
     )?;
     placements.par_iter().try_for_each(|node| {
         consortium.provision_node(node.node_id, &get_node_directory(spec, node))

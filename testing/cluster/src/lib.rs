@@ -21,6 +21,7 @@ pub use cluster_file::{AggregatorInfo, ClusterFile, MemberInfo, NodeInfo};
 pub use error::ClusterError;
 pub use hosts::Hosts;
 pub use local_cluster::LocalCluster;
+pub use nilhaven_setup::local::{HomeTerms, MemberTraffic};
 pub use node_configs::RUNTIME_DIRECTORY_NAME;
 pub use ports::PortReservation;
 pub use prepared::{PreparedCluster, prepare};

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use nilhaven_manifest::Quotas;
 use nilhaven_scoring::{ScorerConfig, ScoringInjection};
+use nilhaven_setup::local::HomeTerms;
 use nilhaven_transport::LinkDelays;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,9 @@ pub struct ClusterSpec {
     pub aggregators: u8,
     /// The number of nodes that each aggregator organization runs.
     pub committees: u8,
+    /// What decides the members' home committees. A directory keeps the declarations of its first run.
+    #[serde(default)]
+    pub homes: HomeTerms,
     /// The smallest responder count of a verdict.
     pub min_responders: u16,
     /// The number of members in a cohort.
@@ -70,6 +74,7 @@ impl ClusterSpec {
             nodes_per_member: 5,
             aggregators: 5,
             committees: 1,
+            homes: HomeTerms::default(),
             min_responders: 20,
             cohort_size: 2,
             retention_s: 3600,
@@ -140,13 +145,13 @@ impl ClusterSpec {
     /// Fails if a parameter that is fixed for a directory differs from `saved`.
     pub(crate) fn check_compatible(&self, saved: &Self) -> Result<(), ClusterError> {
         macro_rules! compare_parameters {
-            ($($parameter:ident),*) => {$(
-                if self.$parameter != saved.$parameter {
+            ($($($parameter:ident).+),*) => {$(
+                if self.$($parameter).+ != saved.$($parameter).+ {
                     return Err(ClusterError::ParameterMismatch {
                         directory: self.directory.clone(),
-                        parameter: stringify!($parameter),
-                        saved: serde_json::json!(saved.$parameter).to_string(),
-                        requested: serde_json::json!(self.$parameter).to_string(),
+                        parameter: stringify!($($parameter).+),
+                        saved: serde_json::json!(saved.$($parameter).+).to_string(),
+                        requested: serde_json::json!(self.$($parameter).+).to_string(),
                     });
                 }
             )*};
@@ -156,6 +161,8 @@ impl ClusterSpec {
             nodes_per_member,
             aggregators,
             committees,
+            homes.skips_homes,
+            homes.committee_regions,
             min_responders,
             cohort_size,
             retention_s,

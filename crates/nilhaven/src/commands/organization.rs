@@ -75,6 +75,9 @@ pub struct DeclarationOptions {
     /// The total number of identifiers in all of its imports [default: 250000000]
     #[arg(long, value_name = "COUNT")]
     import_identifiers: Option<u64>,
+    /// Agree to query through this region's committees, whose batches show the region, or `none` [default: none]
+    #[arg(long, value_name = "NAME")]
+    region: Option<String>,
     /// Size its standby tables for at least this many identifiers, which hides their growth
     #[arg(long, value_name = "COUNT")]
     table_capacity: Option<u64>,
@@ -116,6 +119,7 @@ impl DeclarationOptions {
         Declaration {
             identifiers_per_day: self.identifiers_per_day.or(previous.identifiers_per_day),
             import_identifiers: self.import_identifiers.or(previous.import_identifiers),
+            region: (self.region.or(previous.region)).filter(|region| region != "none"),
             table_capacity: self.table_capacity.or(previous.table_capacity),
             runs_aggregator: self.runs_aggregator.unwrap_or(previous.runs_aggregator),
             assumes_no_aggregator: previous.assumes_no_aggregator && self.runs_aggregator.is_none(),

@@ -75,12 +75,14 @@ impl Budgets {
     }
 
     /// Returns the use after `element_count` more elements, or `None` if that exceeds the budget.
+    /// The node grants `share` of the budget, and without one only canaries.
     pub(super) fn check_request(
         &self,
         consortium: &Consortium,
         member: MemberId,
         allowance: Allowance,
         element_count: usize,
+        share: f64,
         now: Micros,
     ) -> Option<BudgetUse> {
         let (mut used, budget) = self.compute_use(consortium, member, now)?;
@@ -90,8 +92,7 @@ impl Budgets {
             Allowance::Background => (&mut used.daily, budget.per_day / 2),
             Allowance::Import => (&mut used.import, budget.import_total),
         };
-        // Each of the organization's nodes sees its committee's share of the member's requests.
-        *counter += element_count as f64 * f64::from(consortium.manifest.count_routed_committees());
+        *counter += element_count as f64 / if share > 0.0 { share } else { 1.0 };
         (*counter <= limit as f64).then_some(used)
     }
 
@@ -145,7 +146,8 @@ mod tests {
         now: Micros,
     ) -> usize {
         let mut granted_count = 0;
-        while let Some(used) = budgets.check_request(consortium, MEMBER, allowance, 1_000_000, now)
+        while let Some(used) =
+            budgets.check_request(consortium, MEMBER, allowance, 1_000_000, 1.0, now)
         {
             budgets.set_use(MEMBER, used, now);
             granted_count += 1;
@@ -163,8 +165,14 @@ mod tests {
         manifest.routing[0].committee_count = 4;
         let (consortium, mut budgets) = (Consortium::new(manifest), Budgets::default());
         let mut charge = |element_count, now| {
-            let used =
-                budgets.check_request(&consortium, MEMBER, Allowance::Live, element_count, now);
+            let used = budgets.check_request(
+                &consortium,
+                MEMBER,
+                Allowance::Live,
+                element_count,
+                0.25,
+                now,
+            );
             budgets.set_use(MEMBER, used.expect("the budget suffices"), now);
         };
         for now in (0..7 * DAY).step_by(5 * SECOND as usize) {

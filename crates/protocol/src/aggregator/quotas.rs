@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nilhaven_manifest::{CANARIES_PER_DAY, MemberId};
+use nilhaven_manifest::{CANARIES_PER_DAY, Manifest, MemberId};
 use serde::Serialize;
 
 use super::budgets::Budgets;
@@ -70,7 +70,7 @@ struct Account {
 pub struct Quotas {
     accounts: BTreeMap<(MemberId, Resource), Account>,
     pub(super) budgets: Budgets,
-    /// The committee's clock, which decides how many committees share the queries.
+    /// The committee's clock, which decides a member's home.
     pub unix_ms: u64,
     /// The number of the node's committee.
     committee: u8,
@@ -79,7 +79,7 @@ pub struct Quotas {
 impl Quotas {
     /// A member may run this far ahead of its rate.
     const BURST: Micros = SECOND;
-    /// The OPRF rate of a node that no routing entry has yet. It has no share of the quotas, and gets only canaries.
+    /// The live OPRF rate outside a member's home, which is for canaries.
     const CANARIES_PER_S: u32 = CANARIES_PER_DAY.div_ceil(86_400) as u32;
 
     /// Returns empty accounts for a node of `committee`.
@@ -112,14 +112,23 @@ impl Quotas {
         request: &Evaluate,
         now: Micros,
     ) -> bool {
-        let (resource, element_count) = (request.allowance.into(), request.elements.len());
+        let (manifest, element_count) = (&consortium.manifest, request.elements.len());
+        let home_share = self.compute_share(manifest, member, Resource::Oprf);
+        let is_canary = request.allowance == Allowance::Live && element_count == 1;
+        // All routed committees share the import allowance, so it also pays for a report whose home is down.
+        let allowance = match home_share > 0.0 || is_canary {
+            true => request.allowance,
+            false => Allowance::Import,
+        };
+        let resource = allowance.into();
+        let share = self.compute_share(manifest, member, resource);
         // A batch of reports leaves half of the burst to queries and single reports.
         let is_yielding = request.is_bulk
             && resource == Resource::Oprf
             && (self.accounts.get(&(member, resource)))
                 .is_some_and(|account| account.paid_until_ns >= (now + Self::BURST / 2) * 1000);
         let used = (self.budgets)
-            .check_request(consortium, member, request.allowance, element_count, now)
+            .check_request(consortium, member, allowance, element_count, share, now)
             .filter(|_| {
                 !is_yielding && self.debit(consortium, member, resource, element_count, now)
             });
@@ -158,33 +167,40 @@ impl Quotas {
             return false;
         };
         let quotas = &consortium.manifest.members[member_index].quotas;
-        let is_routed = self.committee < consortium.manifest.count_routed_committees();
-        let rate = u64::from(match resource {
+        let rate = match resource {
             Resource::Queries | Resource::BackgroundQueries => quotas.queries_per_s,
-            Resource::Oprf if !is_routed && unit_count == 1 => Self::CANARIES_PER_S,
-            _ if !is_routed => 0,
             Resource::Oprf | Resource::BackgroundOprf => quotas.oprf_per_s,
             Resource::Import => quotas.import_per_s,
-        });
+        };
+        let rate = match self.compute_share(&consortium.manifest, member, resource) {
+            0.0 if resource == Resource::Oprf && unit_count == 1 => Self::CANARIES_PER_S.into(),
+            share => share * f64::from(rate),
+        };
         let account = self.accounts.entry((member, resource)).or_default();
-        if rate == 0 || account.paid_until_ns >= (now + Self::BURST) * 1000 {
+        if rate == 0.0 || account.paid_until_ns >= (now + Self::BURST) * 1000 {
             return false;
         }
-        // Each committee sees its share of a member's traffic, and grants that share of the rate.
-        // A committee serves OPRF requests as soon as it has a routing entry, but queries only from its start.
-        let committee_count = match resource {
-            Resource::Queries | Resource::BackgroundQueries => {
-                consortium.manifest.get_committee_count_at(self.unix_ms)
-            }
-            _ if !is_routed => 1,
-            Resource::Oprf | Resource::BackgroundOprf | Resource::Import => {
-                consortium.manifest.count_routed_committees()
-            }
-        };
-        let units = unit_count as u64 * u64::from(committee_count);
-        account.paid_until_ns =
-            account.paid_until_ns.max(now * 1000) + units * SECOND * 1000 / rate;
+        let cost_ns = (unit_count as f64 * (SECOND * 1000) as f64 / rate).round() as u64;
+        account.paid_until_ns = account.paid_until_ns.max(now * 1000) + cost_ns;
         true
+    }
+
+    /// Returns the fraction of the member's rate and budget that this committee grants.
+    fn compute_share(&self, manifest: &Manifest, member: MemberId, resource: Resource) -> f64 {
+        let routed_count = manifest.count_routed_committees();
+        match resource {
+            Resource::Queries | Resource::BackgroundQueries => {
+                match (manifest.get_home(member, self.unix_ms)).get_share(self.committee) {
+                    // The coordinator has checked that it owns the ID, which is then from before or after a move.
+                    0.0 => 1.0 / f64::from(manifest.get_committee_count_at(self.unix_ms)),
+                    share => share,
+                }
+            }
+            Resource::Oprf | Resource::BackgroundOprf => {
+                (manifest.get_oprf_home(member, self.unix_ms)).get_share(self.committee)
+            }
+            Resource::Import => f64::from(self.committee < routed_count) / f64::from(routed_count),
+        }
     }
 
     /// Returns the units granted since this node started.

@@ -1,9 +1,10 @@
 //! Estimates the rest of the import budget. OPRF servers reject a spent budget like an exceeded rate.
 
 use nilhaven_protocol::member::AggregatorAddress;
-use nilhaven_protocol::message::BudgetPercents;
+use nilhaven_protocol::message::{Allowance, BudgetPercents};
 
 use super::node::Node;
+use crate::clock::read_clocks;
 
 impl Node {
     /// Returns an upper bound on the identifiers that the member can still import.
@@ -41,16 +42,25 @@ impl Node {
         let cost = (identifier_count + 1) * usize::from(manifest.count_routed_committees());
         let cost_percent = 100.0 * cost as f64 / budget as f64;
         // The reported percentage is rounded down.
-        !self.has_budget_quorum(|used| f64::from(used.import) + 1.0 + cost_percent <= 100.0)
+        !self.has_budget_quorum(Allowance::Import, |used| {
+            f64::from(used.import) + 1.0 + cost_percent <= 100.0
+        })
     }
 
-    /// Returns whether a threshold of aggregators each have a server whose budget use is unknown or
-    /// satisfies `is_sufficient`.
-    pub fn has_budget_quorum(&self, is_sufficient: impl Fn(BudgetPercents) -> bool) -> bool {
+    /// Returns whether a threshold of aggregators each have a server for `allowance` whose budget use is
+    /// unknown or satisfies `is_sufficient`.
+    pub fn has_budget_quorum(
+        &self,
+        allowance: Allowance,
+        is_sufficient: impl Fn(BudgetPercents) -> bool,
+    ) -> bool {
         let state = self.driver.lock_node();
         let manifest = &state.get_versions().get_newest().manifest;
+        let home = manifest.get_oprf_home(self.member, state.get_committee_unix_ms(read_clocks()));
+        let committees = (0..manifest.count_routed_committees())
+            .filter(|&number| allowance == Allowance::Import || home.get_share(number) > 0.0);
         let has_budget = |&aggregator: &u8| {
-            (0..manifest.count_routed_committees()).any(|committee| {
+            committees.clone().any(|committee| {
                 (state.get_budget_use(AggregatorAddress {
                     committee,
                     aggregator,

@@ -37,7 +37,11 @@ impl Node {
             Allowance::Live | Allowance::Background => entry.quotas.oprf_per_s,
             Allowance::Import => entry.quotas.import_per_s,
         });
-        let rate = quota as usize / usize::from(manifest.count_routed_committees());
+        let committee_count = match allowance {
+            Allowance::Import => manifest.count_routed_committees().into(),
+            _ => (manifest.get_home(self.member, u64::MAX).list_committees()).count(),
+        };
+        let rate = quota as usize / committee_count;
         let tokenize_chunk = |chunk| self.tokenize_chunk(chunk, allowance);
         (self.chunk_scheduler)
             .tokenize_chunks(&identifiers, rate, tokenize_chunk)

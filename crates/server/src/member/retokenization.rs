@@ -180,7 +180,9 @@ impl Node {
                 Some(entry) if entry.quotas.import_per_s > 0 => return Allowance::Import,
                 entry => entry.map_or(1, |entry| entry.quotas.oprf_per_s.max(1)),
             };
-            if self.has_budget_quorum(|used| used.daily < MAX_DAILY_BUDGET_PERCENT) {
+            if self.has_budget_quorum(Allowance::Live, |used| {
+                used.daily < MAX_DAILY_BUDGET_PERCENT
+            }) {
                 tokio::time::sleep(LIVE_INTERVAL_AT_UNIT_RATE / oprf_per_s).await;
                 return Allowance::Live;
             }

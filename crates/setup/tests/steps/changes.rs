@@ -4,7 +4,7 @@ use nilhaven_manifest::{ManifestError, MemberId, RoutingEntry};
 use nilhaven_setup::{
     ManifestChanges, Prerequisite, QuotaChange, SetupError,
     proposal::Proposal,
-    review::{MIN_ROUTING_NOTICE_MS, check_routing_notice, list_changes},
+    review::{MIN_ROUTING_NOTICE_MS, check_routing_notice, list_change_warnings, list_changes},
 };
 
 use crate::{create_consortium, list_names};
@@ -91,6 +91,25 @@ fn a_new_maximum_report_age_allows_the_former_one_until_a_version_ends_that() {
 }
 
 #[test]
+fn a_review_warns_once_when_a_member_ends_flag_details_for_everybody() {
+    let (_root, consortium) = create_consortium(3);
+    let genesis = consortium.get_manifest().manifest();
+    let mut draft = genesis.draft_successor();
+    assert_eq!(list_change_warnings(&draft, genesis), [""; 0]);
+    draft.members[4].declaration.shares_details = false;
+    assert_eq!(
+        list_change_warnings(&draft, genesis),
+        ["this version ends flag details for every member, because these do not share theirs: m04"]
+    );
+    assert_eq!(
+        list_change_warnings(&draft.draft_successor(), &draft),
+        [""; 0]
+    );
+    draft.members[4].is_staged = true;
+    assert_eq!(list_change_warnings(&draft, genesis), [""; 0]);
+}
+
+#[test]
 fn invalid_changes_leave_no_draft() {
     let (_root, consortium) = create_consortium(3);
     let exchange = consortium.get_exchange();
@@ -104,7 +123,32 @@ fn invalid_changes_leave_no_draft() {
             },
         ),
         (
-            "m00 is listed twice",
+            "m05 is already a member",
+            ManifestChanges {
+                stage_members: list_names(&["m05"]),
+                ..default()
+            },
+        ),
+        (
+            "queries_per_s and oprf_per_s of m05 must be at least 1",
+            ManifestChanges {
+                quotas: QuotaChange {
+                    members: list_names(&["m05"]),
+                    queries_per_s: Some(0),
+                    ..QuotaChange::default()
+                },
+                ..default()
+            },
+        ),
+        (
+            "the region of a routed committee cannot change",
+            ManifestChanges {
+                committee_regions: vec![(0, "west".to_owned())],
+                ..default()
+            },
+        ),
+        (
+            "m00 is already a member",
             ManifestChanges {
                 add_members: list_names(&["m00"]),
                 ..default()
@@ -233,6 +277,13 @@ fn a_committee_needs_every_aggregators_address_and_advance_notice() {
     changes.update_enrolments = names;
     let successor = consortium.sign_successor(&changes).unwrap();
     assert_eq!(successor.manifest().get_committee_count_at(from_ms), 2);
+    let changes = list_changes(successor.manifest(), genesis.manifest());
+    for line in [
+        "committee 1: 6 members, 50% of the declared volume, 17% of that from one member",
+        "home of m05: 0+1",
+    ] {
+        assert!(changes.iter().any(|change| change == line), "{changes:?}");
+    }
     let check_at = |now_ms| check_routing_notice(successor.manifest(), genesis.manifest(), now_ms);
     check_at(from_ms - MIN_ROUTING_NOTICE_MS).unwrap();
     assert!(matches!(

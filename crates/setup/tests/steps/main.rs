@@ -27,7 +27,9 @@ fn create_consortium(aggregator_count: u16) -> (TempDir, LocalConsortium) {
         min_responders: 2,
         ..Terms::for_member_count(6)
     };
-    let consortium = LocalConsortium::create(directory.path(), 6, &addresses, terms).unwrap();
+    let consortium =
+        LocalConsortium::create(directory.path(), 6, &addresses, terms, &Default::default())
+            .unwrap();
     (directory, consortium)
 }
 

@@ -87,6 +87,9 @@ pub struct ConsortiumSpec {
     /// Number of aggregator committees.
     #[serde(default = "get_default_committees")]
     pub committees: u8,
+    /// Whether members get home committees, as by default. Otherwise a hash of each query ID selects one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub homes: Option<bool>,
     /// How long aggregators keep a decision.
     #[serde(default = "get_default_retention_s")]
     pub retention_s: u32,

@@ -83,12 +83,18 @@ pub struct DraftOptions {
     /// Apply the quotas to these members only [default: all]
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     quotas_for: Vec<String>,
-    /// Spread query IDs over this many committees
+    /// Use this many committees; some members move to the added ones
     #[arg(long, value_name = "COUNT", requires = "committees_from")]
     committees: Option<u8>,
     /// The first query ID timestamp that --committees applies to, in RFC 3339
     #[arg(long, value_name = "TIME", requires = "committees")]
     committees_from: Option<jiff::Timestamp>,
+    /// Reserve founding or added committees, counted from 0, for the members that have declared a region
+    #[arg(long, value_name = "COMMITTEE=REGION,..", value_delimiter = ',', value_parser = parse_region)]
+    regions: Vec<(u8, String)>,
+    /// Assign no home committees outside --regions: a member without one uses all others, by a hash of the query ID
+    #[arg(long)]
+    no_homes: bool,
 }
 
 /// The alias keeps clap from taking the option's value as optional.
@@ -111,6 +117,12 @@ fn read_recommended_scorer(path: &Path) -> anyhow::Result<Option<String>> {
 fn parse_replacement(text: &str) -> Result<(String, String), &'static str> {
     let (old_name, new_name) = text.split_once('=').ok_or("expected OLD=NEW")?;
     Ok((old_name.to_owned(), new_name.to_owned()))
+}
+
+fn parse_region(text: &str) -> Result<(u8, String), &'static str> {
+    (text.split_once('='))
+        .and_then(|(committee, region)| Some((committee.parse().ok()?, region.to_owned())))
+        .ok_or("expected COMMITTEE=REGION, such as 1=west")
 }
 
 pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
@@ -150,6 +162,8 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
             import_per_s: options.import_per_s,
         },
         add_routing,
+        committee_regions: options.regions,
+        skips_homes: options.no_homes,
     };
     let proposal = Proposal::create(&options.exchange.open()?, &changes, options.replace)?;
     let draft = proposal.get_draft();

@@ -127,7 +127,8 @@ fn print_review(manifest: &Manifest, earlier: &[SignedManifest]) {
             println!("tolerated absences: any {absence_count} members");
             print_approvers(manifest, earlier);
             let chain = Vec::from_iter(earlier.iter().map(SignedManifest::manifest));
-            for warning in review::list_exposure_warnings(manifest, &chain) {
+            let warnings = review::list_change_warnings(manifest, previous).into_iter();
+            for warning in warnings.chain(review::list_exposure_warnings(manifest, &chain)) {
                 println!("warning: {warning}");
             }
         }

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 
 use super::evaluation::{Evaluation, Partials};
 use super::{CacheKey, Identifier, LookupId, Purpose, TokenizerOutput};
-use crate::member::links::{AggregatorAddress, Links};
+use crate::member::links::{AggregatorAddress, Links, OprfScope};
 use crate::member::node::{Context, MemberEvent};
 use crate::message::{Allowance, Evaluate, MAX_MERGED_ELEMENTS, Rejection};
 use crate::node::{DroppedWork, Job, JobKind};
@@ -134,11 +134,13 @@ impl Request {
         self.identifiers = output.identifiers;
         self.stage = match output.result {
             JobResult::Blinded(blinds, elements) => {
-                let (allowance, timeout) = match self.purpose {
-                    Purpose::Query => (Allowance::Live, GATEWAY_TIMEOUT),
-                    Purpose::Background => (Allowance::Background, GATEWAY_TIMEOUT),
-                    Purpose::Report => (Allowance::Live, REPORT_TIMEOUT),
-                    Purpose::Import => (Allowance::Import, REPORT_TIMEOUT),
+                let (allowance, scope, timeout) = match self.purpose {
+                    Purpose::Query => (Allowance::Live, OprfScope::Home, GATEWAY_TIMEOUT),
+                    Purpose::Background => {
+                        (Allowance::Background, OprfScope::Home, GATEWAY_TIMEOUT)
+                    }
+                    Purpose::Report => (Allowance::Live, OprfScope::HomeFirst, REPORT_TIMEOUT),
+                    Purpose::Import => (Allowance::Import, OprfScope::All, REPORT_TIMEOUT),
                 };
                 let message = Evaluate {
                     request_id: self.request_id,
@@ -151,7 +153,7 @@ impl Request {
                     elements,
                 };
                 let needs_spare = has_spare_capacity && self.purpose == Purpose::Query;
-                Stage::Evaluating(blinds, Evaluation::new(message, needs_spare))
+                Stage::Evaluating(blinds, Evaluation::new(message, scope, needs_spare))
             }
             JobResult::Expired => Stage::Expired,
             JobResult::Finalized(Err(Some(server))) => {
