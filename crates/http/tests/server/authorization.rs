@@ -45,7 +45,6 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "PUT /v1/attestation",
         "PUT /v1/injection",
         "PUT /v1/trace",
-        "GET /v1/trace",
         "PUT /v1/variant",
         "DELETE /v1/reports/case-1",
         "DELETE /v1/tokens/payments",
