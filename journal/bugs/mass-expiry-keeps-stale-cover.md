@@ -10,7 +10,7 @@
 
 **Cost.** A member is out of the verdicts, and says so, from 5 to 10 s into such a backlog until its end, and uncovered until its tables are rebuilt.
 
-**Test.** `shards_are_discarded_while_the_leader_never_catches_up_with_its_clock` in `crates/store/tests/group/clock_errors.rs`.
+**Test.** `shards_are_discarded_while_the_leader_never_catches_up_with_its_clock` in `crates/store/src/tests/clock_errors.rs`.
 
 **Second pass.** Nodes stopped answering 5 s into the backlog, but the shards were discarded only 5 s later, a delay that is meant for an unknown time after a start.
 With 600,000 reports, complete verdicts counted expired ones for 13 s. A backlog that fills the leader's pipeline, which takes 15,000 reports, now skips that delay. A member

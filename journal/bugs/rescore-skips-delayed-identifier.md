@@ -9,5 +9,5 @@
 **Fix.** A sweep that this node has not requested by itself ends all delays, and the waiting identifiers are sent first. Ignoring the delay in every
 sweep would bring back the timeouts in each of the sweeps that follow a refusal. The delay is at most ten minutes.
 
-**Test.** `requested_sweep_sends_an_identifier_whose_retry_is_delayed` in `crates/store/tests/group/scoring.rs`.
+**Test.** `requested_sweep_sends_an_identifier_whose_retry_is_delayed` in `crates/store/src/tests/scoring.rs`.
 The test of a hanging identifier now expects exactly one attempt for the request, where it expected none.

@@ -18,7 +18,7 @@
 //! | `build` | identifiers | `build_initial_state` for 40 members of 3 replicas, in parallel |
 
 #[allow(dead_code)]
-#[path = "../tests/group/harness.rs"]
+#[path = "../tests/harness/mod.rs"]
 mod harness;
 
 use std::ops::Range;

@@ -5,7 +5,7 @@
 //! served from memory, and only under a freshness lease. Any start may be from an old or empty
 //! disk: `replication::recovery` explains why that is safe.
 
-// The group harness of the integration tests names this crate.
+// The group harness, which the integration tests share, names this crate.
 #[cfg(test)]
 extern crate self as nilhaven_store;
 
@@ -13,16 +13,14 @@ mod api;
 mod engine;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
-#[cfg(test)]
-#[allow(dead_code)]
-#[path = "../tests/group/harness.rs"]
-mod harness;
 mod replication;
 mod state;
 mod storage;
 mod tasks;
 #[cfg(test)]
 mod test_data;
+#[cfg(test)]
+mod tests;
 mod types;
 
 pub use crate::api::audit::AuditKey;

@@ -2,7 +2,6 @@
 //! in its binary.
 
 #[allow(dead_code)]
-#[path = "group/harness.rs"]
 mod harness;
 
 use harness::{Group, create_reports, look_up, save_with_retries, wait_until};

@@ -14,7 +14,7 @@ const LAYERS: [&str; 7] = [
     "api",
 ];
 /// The other entries of `src`, which no layer may import.
-const UNLAYERED_ENTRIES: [&str; 3] = ["fuzzing.rs", "lib.rs", "test_data.rs"];
+const UNLAYERED_ENTRIES: [&str; 4] = ["fuzzing.rs", "lib.rs", "test_data.rs", "tests"];
 
 fn get_source_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("src")

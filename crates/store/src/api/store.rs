@@ -16,7 +16,6 @@ use nilhaven_scoring::ScorerSettings;
 use nilhaven_transport::Trust;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime;
-use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -27,7 +26,7 @@ use crate::replication::expiry_check::ExpiryCheck;
 use crate::replication::fence::write_known_tags;
 use crate::replication::host::{RelayCheck, UnixClock};
 use crate::replication::lease::{Lease, read_current_state};
-use crate::replication::network::links::Links;
+use crate::replication::network::links::{Links, Router, Transport};
 use crate::replication::node::Node;
 use crate::replication::recovery::coordinator::run_coordinator;
 use crate::replication::recovery::history::History;
@@ -47,6 +46,7 @@ use crate::types::report::{
     MAX_REPORT_ID_BYTES, ReportRecord, RetractOutcome, SaveOutcome, StoredReport,
     validate_report_id,
 };
+use crate::types::runtime::{Spawner, spawn};
 use crate::types::status::StoreStatus;
 
 /// Most records in one page of [`Store::export_reports`].
@@ -68,7 +68,7 @@ pub struct Store {
 
 pub(crate) struct Inner {
     pub node: Arc<Node>,
-    pub runtime: Handle,
+    pub runtime: Spawner,
     pub live_writes: WriteQueue,
     pub imports: WriteQueue,
     pub staging_window: Arc<StagingWindow>,
@@ -80,6 +80,35 @@ pub(crate) struct Inner {
 impl Store {
     /// Locks the data directory, starts listening, and recovers in the background.
     pub fn start(config: StoreConfig) -> Result<Self, StoreError> {
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("store-disk")
+            .build()
+            .map_err(StoreError::Thread)?;
+        let handle = runtime.handle().clone();
+        let _context = handle.enter();
+        let store = match Self::start_tasks(config, Transport::start_tls) {
+            Ok(store) => store,
+            Err(error) => {
+                // An ordinary drop would block, which panics inside the caller's runtime.
+                runtime.shutdown_background();
+                return Err(error);
+            }
+        };
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let node = store.inner.node.clone();
+        let thread = std::thread::Builder::new()
+            .name("store".to_owned())
+            .spawn(move || run_thread(runtime, &node, stop_receiver));
+        *store.inner.thread.lock() = Some((stop_sender, thread.map_err(StoreError::Thread)?));
+        Ok(store)
+    }
+
+    /// Like [`Self::start`], on the current runtime.
+    pub(crate) fn start_tasks(
+        config: StoreConfig,
+        start_transport: impl FnOnce(StoreConfig, Arc<Router>) -> Result<Transport, StoreError>,
+    ) -> Result<Self, StoreError> {
         let NodeId::Member {
             member,
             node: number,
@@ -123,22 +152,7 @@ impl Store {
             .map(ScoringService::new)
             .transpose()?;
         let options = config.options.clone();
-
-        let runtime = runtime::Builder::new_current_thread()
-            .enable_all()
-            .thread_name("store-disk")
-            .build()
-            .map_err(StoreError::Thread)?;
-        let handle = runtime.handle().clone();
-        let _context = handle.enter();
-        let (links, requests) = match Links::start(config, member, number) {
-            Ok(started) => started,
-            Err(error) => {
-                // An ordinary drop would block, which panics inside the caller's runtime.
-                runtime.shutdown_background();
-                return Err(error);
-            }
-        };
+        let (links, requests) = Links::start(config, (member, number), start_transport)?;
         let (controls, control_receiver) = mpsc::channel(MAX_QUEUED_CONTROLS);
         let node = Arc::new(Node {
             number,
@@ -178,22 +192,16 @@ impl Store {
             WriteQueue::start(node.clone(), true),
         );
 
-        let (stop_sender, stop_receiver) = oneshot::channel();
-        let thread_node = node.clone();
-        let thread = std::thread::Builder::new()
-            .name("store".to_owned())
-            .spawn(move || run_thread(runtime, &thread_node, stop_receiver));
-        let thread = Mutex::new(Some((stop_sender, thread.map_err(StoreError::Thread)?)));
         let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
         Ok(Self {
             inner: Arc::new(Inner {
                 node,
-                runtime: handle.clone(),
+                runtime: Spawner::get_current(),
                 live_writes,
                 imports,
                 staging_window: Arc::new(StagingWindow::new()),
                 read_permits,
-                thread,
+                thread: Mutex::default(),
             }),
         })
     }
@@ -447,12 +455,12 @@ impl Store {
 
     /// Passes the connections to `listen` that ask for the protocol of `secondary` on to it.
     pub fn share_listener(&self, secondary: &nilhaven_transport::Endpoint) {
-        self.inner.node.links.endpoint.share_listener(secondary);
+        self.get_endpoint().share_listener(secondary);
     }
 
     /// Returns the faults of the links to the siblings since the previous call.
     pub fn take_link_faults(&self) -> nilhaven_transport::LinkFaults {
-        self.inner.node.links.endpoint.take_link_faults()
+        self.get_endpoint().take_link_faults()
     }
 
     /// Sets the clock that decides expiry and decay. Until then the time is unknown, and both stop.
@@ -468,6 +476,14 @@ impl Store {
 
 impl Inner {
     fn stop_thread(&self, hand_over: bool) {
+        #[cfg(test)]
+        if let (Some(process), Transport::Simulated(endpoint)) =
+            (&self.runtime.process, &self.node.links.transport)
+        {
+            process.kill();
+            endpoint.close_connections();
+            return self.node.release_storage();
+        }
         let Some((stop_sender, thread)) = self.thread.lock().take() else {
             return;
         };
@@ -492,7 +508,7 @@ fn spawn_task<F: Future<Output = ()> + Send + 'static>(
     node: &Arc<Node>,
     create_task: impl FnOnce(Arc<Node>) -> F,
 ) {
-    tokio::spawn(create_task(node.clone()));
+    spawn(create_task(node.clone()));
 }
 
 fn run_thread(runtime: runtime::Runtime, node: &Node, stop: oneshot::Receiver<()>) {
@@ -505,8 +521,7 @@ fn run_thread(runtime: runtime::Runtime, node: &Node, stop: oneshot::Receiver<()
     });
     // The replica goes first: it holds the channel that a snapshot writer blocks on, and dropping
     // the runtime waits for blocking threads.
-    node.lease.revoke();
-    *node.replica.write() = None;
+    node.release_storage();
     drop(runtime);
 }
 

@@ -50,7 +50,7 @@ pub(crate) struct DataDirectory {
     pub attestor: Arc<Attestor>,
     pub keys: Arc<StorageKeys>,
     /// Held while `partial-state/` changes. A thread of an earlier run may still write it.
-    pub(crate) partial_state_lock: parking_lot::Mutex<()>,
+    pub(crate) partial_state_lock: tokio::sync::Mutex<()>,
     pub failed_removals: Arc<crate::engine::deferred_removal::FailedRemovals>,
     _lock: File,
 }

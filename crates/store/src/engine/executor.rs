@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use super::write_monitor::WriteMonitor;
 use crate::types::error::Unavailability;
 use crate::types::log_ids::LogId;
+use crate::types::runtime::spawn_blocking;
 
 /// The kind of the first disk error since storage was opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +71,7 @@ impl DiskExecutor {
         operation: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let result =
-            tokio::task::spawn_blocking(operation)
+            spawn_blocking(operation)
                 .await
                 .unwrap_or_else(|error| match error.try_into_panic() {
                     Ok(payload) => std::panic::resume_unwind(payload),
@@ -82,7 +83,9 @@ impl DiskExecutor {
     #[cfg(test)]
     pub(crate) async fn inject_log_faults(&self) {
         drop(self.log_stall_lock.lock().await);
-        let delay = *self.log_write_delay.lock();
+        let process = crate::types::runtime::simulated::Process::find_current();
+        let process_delay = process.map(|process| process.get_sync_delay());
+        let delay = (*self.log_write_delay.lock()).max(process_delay);
         if let Some(delay) = delay {
             tokio::time::sleep(delay).await;
         }

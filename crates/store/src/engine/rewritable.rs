@@ -20,7 +20,6 @@ use nilhaven_crypto::storage::{StorageKeyId, StorageKeys};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
 
 use super::batch_sequence::{BatchSequence, SEQUENCE_PREFIX};
 use super::database::{
@@ -31,6 +30,7 @@ use super::directory::sync_path;
 use super::encryption::{EncryptedKeyspace, RowCipher};
 use super::rewrite_changes::{RewriteChanges, copy_spooled_rows};
 use crate::types::codec::decode;
+use crate::types::runtime::spawn_blocking;
 
 const COMPLETE_FILE: &str = "COMPLETE";
 /// A rewrite stops before the disk is this full, so that it never causes a log write to fail.

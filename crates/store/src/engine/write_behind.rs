@@ -13,11 +13,10 @@ use arc_swap::ArcSwapOption;
 use fjall::Slice;
 use nilhaven_crypto::storage::StorageKeyId;
 use serde::de::DeserializeOwned;
-use tokio::runtime::Handle;
-use tokio::task::spawn_blocking;
 
 use super::rewritable::{DatabaseVersion, RewritableDatabase, RowWrite};
 use crate::types::codec::decode;
+use crate::types::runtime::{Spawner, spawn_blocking};
 
 /// It evens out transactions of different sizes. A point read searches each.
 const MAX_DEFERRED_WRITES: usize = 4;
@@ -98,7 +97,7 @@ impl WriteBehindDatabase {
             result: OnceLock::new(),
         });
         self.latest.store(Some(write.clone()));
-        if let Ok(runtime) = Handle::try_current() {
+        if let Some(runtime) = Spawner::find_current() {
             runtime.spawn_blocking(move || write.complete());
         }
         Ok(())

@@ -16,6 +16,7 @@ use crate::state::applied::State;
 use crate::types::clock::get_boot_time_ms;
 use crate::types::error::{Stale, Unavailability};
 use crate::types::log_ids::LogId;
+use crate::types::runtime::spawn_blocking;
 
 /// A lookup includes every write that was acknowledged at least this long before it.
 pub const LEASE_DURATION: Duration = Duration::from_secs(3);
@@ -71,7 +72,7 @@ impl Lease {
         let previous = self.grant.swap(Some(Arc::new(grant)));
         // After a snapshot, dropping the last reference closes and deletes the superseded state.
         if let Some(previous) = previous.filter(|previous| Arc::as_ptr(&previous.state) != state) {
-            tokio::task::spawn_blocking(move || drop_after_readers(previous));
+            spawn_blocking(move || drop_after_readers(previous));
         }
     }
 }

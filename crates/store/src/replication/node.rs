@@ -74,6 +74,12 @@ impl Node {
             .ok_or(Unavailability::Recovering)
     }
 
+    /// Ends the lookups and the run of a node that stops.
+    pub(crate) fn release_storage(&self) {
+        self.lease.revoke();
+        *self.replica.write() = None;
+    }
+
     pub(crate) fn get_request_timeout(&self) -> Duration {
         Duration::from_millis(self.options.request_timeout_ms)
     }

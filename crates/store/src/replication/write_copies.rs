@@ -17,7 +17,6 @@ use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::engine::executor::Failure;
@@ -38,6 +37,7 @@ use crate::types::error::Unavailability;
 use crate::types::log_ids::{LogId, RaftId};
 use crate::types::recovery_rules::{count_copies, get_required_copy_count};
 use crate::types::report::SaveOutcome;
+use crate::types::runtime::spawn_blocking;
 
 const GROUP_SIZE: usize = 3;
 /// Bounds the duration of one call of [`remove_copies`].

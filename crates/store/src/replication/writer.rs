@@ -20,6 +20,7 @@ use crate::state::operations::{Operation, Outcome};
 use crate::state::write_policy::{Durability, get_durability};
 use crate::types::error::{HistoryError, Unavailability};
 use crate::types::log_ids::LogPosition;
+use crate::types::runtime::spawn;
 
 /// A batch is closed once it reaches this size, about 2,700 single-identifier reports.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
@@ -50,7 +51,7 @@ impl WriteQueue {
     /// Creates a queue and starts its task on the current runtime.
     pub(crate) fn start(node: Arc<Node>, is_import: bool) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run_batcher(node, receiver, is_import));
+        spawn(run_batcher(node, receiver, is_import));
         Self {
             sender,
             free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
@@ -152,7 +153,7 @@ async fn run_batcher(
         let operations = writes.iter().flat_map(|write| &write.operations);
         let is_import = is_import && import_volume.add_batch(operations, Instant::now());
         let node = node.clone();
-        tokio::spawn(async move { write_batch(&node, writes, permit, is_import).await });
+        spawn(async move { write_batch(&node, writes, permit, is_import).await });
     }
 }
 

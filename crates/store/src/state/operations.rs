@@ -24,6 +24,7 @@ use crate::state::scoring::service_levels::ServiceReply;
 use crate::state::standby::shards::{BuildId, ShardLabel};
 use crate::types::log_ids::RaftId;
 use crate::types::report::{RetractOutcome, SaveOutcome, StoredReport};
+use crate::types::runtime::RaftRuntime;
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -31,6 +32,7 @@ openraft::declare_raft_types!(
         R = Vec<Outcome>,
         NodeId = RaftId,
         Node = openraft::EmptyNode,
+        AsyncRuntime = RaftRuntime,
 );
 
 pub(crate) type Entry = alias::EntryOf<Types>;

@@ -8,7 +8,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{Stream, stream};
 use itertools::Itertools;
@@ -16,6 +16,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use super::log_database::{LogDatabase, LogSummary, LogWrite};
 use crate::engine::attestation::Attestor;
@@ -25,6 +26,7 @@ use crate::state::operations::{Entry, Types};
 use crate::types::codec::{create_corruption_error, encode};
 use crate::types::generation_record::GenerationRecord;
 use crate::types::log_ids::{LogId, Vote};
+use crate::types::runtime::spawn;
 
 /// Entries after the first are added to a replication request only up to this size.
 const MAX_REPLICATION_BYTES: u64 = 1 << 20;
@@ -92,7 +94,7 @@ impl LogStore {
         };
         cache.retain(0..u64::MAX);
         let (writes, receiver) = mpsc::channel(MAX_QUEUED_WRITES);
-        tokio::spawn(run_group_commit(database.clone(), receiver, disk.clone()));
+        spawn(run_group_commit(database.clone(), receiver, disk.clone()));
         Ok(Self {
             cache: Arc::new(Mutex::new(cache)),
             database,

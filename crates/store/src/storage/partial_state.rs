@@ -1,4 +1,4 @@
-//! The state that a node is receiving. It outlasts the process, so that a transfer resumes. Every method blocks.
+//! The state that a node is receiving. It outlasts the process, so that a transfer resumes. Every method blocks, and those that change it need `spawn_thread`.
 //!
 //! The index comes first, and is durable once the file `OFFER` exists. The records follow in durable
 //! segments of ascending keys, so the last key on disk is the position.
@@ -23,6 +23,7 @@ use crate::state::applied::{
     BUILD_CACHE_BYTES, INDEX_DIRECTORY, RECORDS, STATE_KEYSPACES, State, convert_index_error,
 };
 use crate::types::codec::{decode, encode};
+use crate::types::runtime::block_on;
 
 const DIRECTORY: &str = "partial-state";
 const OFFER_FILE: &str = "OFFER";
@@ -55,7 +56,7 @@ impl DataDirectory {
                 "the snapshot is not from a node with this node's fingerprint key",
             ));
         }
-        let _exclusive = self.partial_state_lock.lock();
+        let _exclusive = block_on(self.partial_state_lock.lock());
         let path = self.get_partial_path();
         let result = match self.find_partial_offer().as_ref() == Some(offer) {
             true => self.resume_state(&path, fetch_chunks),
@@ -117,7 +118,7 @@ impl DataDirectory {
 
     /// Moves the state that [`Self::receive_state`] has completed to a staging directory.
     pub(crate) fn take_received_state(&self) -> io::Result<TempDir> {
-        let _exclusive = self.partial_state_lock.lock();
+        let _exclusive = block_on(self.partial_state_lock.lock());
         let incoming = self.create_incoming()?;
         fs::rename(self.get_partial_path(), incoming.path())?;
         fs::remove_file(incoming.path().join(OFFER_FILE))?;
@@ -125,7 +126,7 @@ impl DataDirectory {
     }
 
     pub(crate) fn delete_partial_state(&self) -> io::Result<()> {
-        let _exclusive = self.partial_state_lock.lock();
+        let _exclusive = block_on(self.partial_state_lock.lock());
         delete_directory(&self.get_partial_path())
     }
 }

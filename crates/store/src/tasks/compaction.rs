@@ -16,6 +16,7 @@ use crate::replication::write_copies::list_copies;
 use crate::state::operations::{Operation, Types};
 use crate::storage::machine::AppliedState;
 use crate::tasks::maintenance::{has_connected_learner, purge_log_through};
+use crate::types::runtime::spawn_blocking;
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -142,7 +143,7 @@ async fn compact_files(node: &Node, replica: &Replica) -> io::Result<u64> {
         directory.delete_redundant_quarantines()?;
         state.record_compaction(log_index)
     };
-    tokio::task::spawn_blocking(finish).await??;
+    spawn_blocking(finish).await??;
     Ok(log_index)
 }
 

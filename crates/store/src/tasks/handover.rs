@@ -253,7 +253,9 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::harness::{Group, create_reports, save_with_retries, wait_until};
+    use crate::tests::harness::{
+        Group, apply, create_reports, save_with_retries, simulated_test, wait_until,
+    };
 
     const SLOW_SYNC_DURATION: Duration = Duration::from_millis(2_300);
 
@@ -271,7 +273,7 @@ mod tests {
         found.map(|(successor, _)| successor.get_node())
     }
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn leader_with_a_slow_disk_stays_while_most_disks_are_slow() {
         let group = Group::start(3).await;
         let enable_election_timers = |is_enabled| {
@@ -312,7 +314,7 @@ mod tests {
     }
 
     /// The saves outnumber the batches in flight, so some also wait in the queue.
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn saves_succeed_while_most_disks_are_slow() {
         let group = Group::start(3).await;
         let leader = group.find_leader().await;
@@ -332,7 +334,7 @@ mod tests {
         }
     }
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn leader_stays_while_all_links_are_slow() {
         let group = Group::start(3).await;
         let leader = group.find_leader().await;
@@ -344,7 +346,7 @@ mod tests {
         }
     }
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn voter_that_lacks_a_committed_entry_is_no_successor() {
         let group = Group::start(5).await;
         let leader = group.find_leader().await;
@@ -365,7 +367,7 @@ mod tests {
         assert_eq!(find_successor(&group, leader).await, None);
     }
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn election_that_needs_a_slow_disk_succeeds_without_a_new_generation() {
         let mut group = Group::start(3).await;
         let leader = group.find_leader().await;
@@ -385,7 +387,7 @@ mod tests {
         assert_eq!(store.get_status().generation, generation);
     }
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn leader_hands_over_to_a_slower_disk_during_continuous_writes() {
         let group = Group::start(3).await;
         let leader = group.find_leader().await;
@@ -399,7 +401,7 @@ mod tests {
         write_until_handover(&group, leader).await;
     }
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn leader_hands_over_to_the_only_fit_node_although_it_lags() {
         let group = Group::start(3).await;
         let leader = group.find_leader().await;
@@ -452,7 +454,7 @@ mod tests {
         assert_eq!(status.generation, generation);
     }
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn restarted_node_rejoins_while_a_follower_has_a_stalled_disk() {
         let mut group = Group::start(3).await;
         let leader = group.find_leader().await;

@@ -20,6 +20,7 @@ use crate::replication::write_timeout::get_sync_duration;
 use crate::tasks::handover::{Fitness, defer_election_if_unfit};
 use crate::types::codec::encode;
 use crate::types::error::Unavailability;
+use crate::types::runtime::{spawn, spawn_blocking};
 
 const MAX_CONCURRENT_REQUESTS: usize = 1024;
 
@@ -37,7 +38,7 @@ pub(crate) async fn serve_requests(node: Arc<Node>, mut requests: mpsc::Receiver
             continue;
         };
         let node = node.clone();
-        tokio::spawn(async move {
+        spawn(async move {
             let reply = handle_request(&node, sender, request).await;
             node.links.send_reply(sender, call_id, reply);
             drop(permit);
@@ -78,7 +79,7 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         Request::QueryTraces(request) => {
             let source = node.trace_source.read().clone();
             let search = move || source.map(|find_traces| find_traces(request));
-            let traces = tokio::task::spawn_blocking(search).await;
+            let traces = spawn_blocking(search).await;
             encode_reply(Ok(traces.ok().flatten()))
         }
         Request::Clock => encode_reply(Ok(node.clock_source.read().as_ref().map(|read| read()))),
@@ -90,7 +91,7 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         Request::LinkReport => encode_reply(Ok(LinkReport::measure(node).await)),
         Request::EquivalentsMarker => {
             let directory = node.directory.clone();
-            let read = tokio::task::spawn_blocking(move || directory.has_equivalents_marker());
+            let read = spawn_blocking(move || directory.has_equivalents_marker());
             encode_reply(Ok(read.await.unwrap_or(false)))
         }
         Request::ReadSnapshot {

@@ -12,6 +12,7 @@ use crate::replication::writer::commit_operations;
 use crate::state::operations::Operation;
 use crate::state::standby::staging::REBUILD_CHANGE_COUNT;
 use crate::types::error::Unavailability;
+use crate::types::runtime::spawn_blocking;
 
 /// The level changes at which even a tokenized batch waits. The rest of the delta is for live writes.
 pub(crate) const MAX_CHANGE_COUNT: usize = REBUILD_CHANGE_COUNT * 3 / 2;
@@ -53,7 +54,7 @@ pub(crate) async fn commit_abandoned_imports(node: &Node, replica: &Replica) {
         let state = replica.storage.machine.get_current().state;
         let read_index =
             move || state.read_shards(|shards, _| shards.staging.get_hidden_index())?;
-        let index = tokio::task::spawn_blocking(read_index).await.ok().flatten();
+        let index = spawn_blocking(read_index).await.ok().flatten();
         if index != previous_index {
             (previous_index, changed_at) = (index, Instant::now());
         } else if index.is_some() && changed_at.elapsed() >= idle_timeout {

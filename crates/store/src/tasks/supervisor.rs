@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt, StorageHelper};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::engine::executor::{DiskExecutor, Failure};
 use crate::replication::api_tokens::cache::follow_stored_tokens;
@@ -33,6 +34,7 @@ use crate::tasks::scorer_agreement::run_scorer_agreement;
 use crate::types::log_ids::{LogId, RaftId, Vote, create_log_id};
 use crate::types::recovery_rules;
 use crate::types::recovery_rules::FrozenReport;
+use crate::types::runtime::spawn_blocking;
 
 /// The delay doubles while failures keep recurring, because each attempt loads the whole index.
 const MIN_REOPEN_DELAY: Duration = Duration::from_millis(250);
@@ -79,7 +81,7 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
         {
             search_failure_count = failure_count + search_failure_count.min(MAX_SEARCH_STEP);
             let directory = node.directory.clone();
-            let search = tokio::task::spawn_blocking(move || directory.find_unreadable_file());
+            let search = spawn_blocking(move || directory.find_unreadable_file());
             if let Ok(Some(path)) = search.await {
                 tracing::error!(path = %path.display(), "a file of the store is unreadable");
                 last_failure = Some(Failure::Corrupt);

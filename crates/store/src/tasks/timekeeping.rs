@@ -8,6 +8,7 @@ use crate::replication::expiry_check::{check_expiry, is_valid_at};
 use crate::replication::node::Node;
 use crate::replication::replica::Replica;
 use crate::state::operations::Operation;
+use crate::types::runtime::spawn_blocking;
 
 /// Commands in flight while more reports are due than one command expires.
 const MAX_PIPELINED_COMMANDS: usize = 16;
@@ -27,7 +28,7 @@ pub(crate) async fn discard_uncertain_shards(node: &Node, replica: &Replica) {
     }
     let state = replica.storage.machine.get_current().state;
     let has_shards = move || state.read_shards(|shards, _| !shards.builds.is_empty());
-    if let Ok(Some(true)) = tokio::task::spawn_blocking(has_shards).await
+    if let Ok(Some(true)) = spawn_blocking(has_shards).await
         && (replica
             .commit_operation(node, Operation::DiscardShards)
             .await)

@@ -8,4 +8,5 @@ pub(crate) mod generation_record;
 pub(crate) mod log_ids;
 pub(crate) mod recovery_rules;
 pub(crate) mod report;
+pub(crate) mod runtime;
 pub(crate) mod status;

@@ -229,9 +229,9 @@ mod tests {
     use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenSecret};
 
     use super::*;
-    use crate::harness::{Group, wait_until};
+    use crate::tests::harness::{Group, apply, get_process, simulated_test, wait_until};
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn node_that_is_paused_across_a_revocation_refuses_the_token() {
         let group = Group::start(5).await;
         let leader = group.find_leader().await;
@@ -246,8 +246,7 @@ mod tests {
             .unwrap();
         store.enable_fence([0; 32]);
         store.record_fence_read(|| Duration::ZERO);
-        let (pause_guard, pause_end) = std::sync::mpsc::channel::<()>();
-        store.inner.runtime.spawn(async move { pause_end.recv() });
+        get_process(store).pause();
         wait_until("the lease has expired", || !store.is_ready()).await;
         let revocation = (group.get_store(leader)).revoke_api_token("config".parse().unwrap());
         revocation.await.unwrap().unwrap();
@@ -256,7 +255,7 @@ mod tests {
         // A request can be handled before the store's thread has resumed.
         let find_caller = |freshness| store.find_caller(Credential::Config, freshness);
         assert!(find_caller(TokenFreshness::Confirmed).await.is_err());
-        drop(pause_guard);
+        get_process(store).resume();
         wait_until("the node has a lease", || store.is_ready()).await;
         assert!(store.has_confirmed_api_tokens());
         assert!(matches!(find_caller(TokenFreshness::Local).await, Ok(None)));

@@ -3,12 +3,11 @@
 //! Each ends with a check value of the sender's fingerprint key. A sibling with another one is ignored,
 //! since its query IDs, tags and backups would differ from the member's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use foldhash::HashMap;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Handler, Trust};
 use parking_lot::Mutex;
@@ -26,7 +25,7 @@ use crate::types::error::{StoreError, Unavailability};
 const MAX_QUEUED_REQUESTS: usize = 256;
 const MAX_QUEUED_FRAMES: usize = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(7);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A request that awaits [`Links::send_reply`].
 pub(crate) struct IncomingRequest {
@@ -43,7 +42,7 @@ struct Caller {
 }
 
 /// Sorts incoming frames into responses to pending calls, new requests, and frames to send on.
-struct Router {
+pub(crate) struct Router {
     member: MemberId,
     local: u8,
     peers: BTreeSet<u8>,
@@ -53,7 +52,7 @@ struct Router {
     started_at: Instant,
     routes: Mutex<Routes>,
     link_changes: Notify,
-    pending_calls: Mutex<HashMap<(u8, u64), Caller>>,
+    pending_calls: Mutex<BTreeMap<(u8, u64), Caller>>,
     requests: mpsc::Sender<IncomingRequest>,
     /// Pongs and forwarded frames, each with its receiver.
     outgoing_frames: mpsc::Sender<(u8, Frame)>,
@@ -180,21 +179,64 @@ impl Drop for PendingCall<'_> {
     }
 }
 
+/// What carries the frames.
+pub(crate) enum Transport {
+    Tls(Endpoint),
+    #[cfg(test)]
+    Simulated(Arc<super::simulated::SimulatedEndpoint>),
+}
+
+impl Transport {
+    /// Listens, and dials the peers with lower numbers.
+    pub(crate) fn start_tls(config: StoreConfig, router: Arc<Router>) -> Result<Self, StoreError> {
+        let (member, local) = (router.member, router.local);
+        let endpoint_config = EndpointConfig {
+            local: config.local,
+            certificate_chain: config.certificate_chain,
+            private_key: config.private_key,
+            listen: Some(config.listen),
+            protocol: PROTOCOL,
+            secondary_protocol: config.secondary_protocol,
+            trust: router.restrict_trust(config.trust),
+            faults: config.faults,
+        };
+        let endpoint = Endpoint::start(endpoint_config, router)?;
+        endpoint.set_idle_timeout(IDLE_TIMEOUT);
+        let lower_peers = config.peers.into_iter().filter(|&(node, _)| node < local);
+        endpoint.set_dial_targets(
+            lower_peers
+                .map(|(node, address)| (NodeId::Member { member, node }, address))
+                .collect(),
+        );
+        Ok(Self::Tls(endpoint))
+    }
+
+    #[cfg(test)]
+    pub(crate) fn start_simulated(
+        network: Arc<super::simulated::Network>,
+        router: Arc<Router>,
+    ) -> Self {
+        let (local, peers) = ((router.member, router.local), router.peers.clone());
+        Self::Simulated(super::simulated::SimulatedEndpoint::start(
+            network, local, &peers, router,
+        ))
+    }
+}
+
 /// This node's links to the other nodes of its member.
 pub(crate) struct Links {
     local: u8,
-    pub endpoint: Endpoint,
+    pub transport: Transport,
     router: Arc<Router>,
     next_call_id: AtomicU64,
     outgoing_frames: tokio::sync::Mutex<mpsc::Receiver<(u8, Frame)>>,
 }
 
 impl Links {
-    /// Listens, and dials the peers with lower numbers.
     pub(crate) fn start(
         config: StoreConfig,
-        member: MemberId,
-        local: u8,
+        (member, local): (MemberId, u8),
+        start_transport: impl FnOnce(StoreConfig, Arc<Router>) -> Result<Transport, StoreError>,
     ) -> Result<(Self, mpsc::Receiver<IncomingRequest>), StoreError> {
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (frame_sender, outgoing_frames) = mpsc::channel(MAX_QUEUED_FRAMES);
@@ -217,30 +259,13 @@ impl Links {
             requests,
             outgoing_frames: frame_sender,
         });
-        let endpoint_config = EndpointConfig {
-            local: config.local,
-            certificate_chain: config.certificate_chain,
-            private_key: config.private_key,
-            listen: Some(config.listen),
-            protocol: PROTOCOL,
-            secondary_protocol: config.secondary_protocol,
-            trust: router.restrict_trust(config.trust),
-            faults: config.faults,
-        };
-        let endpoint = Endpoint::start(endpoint_config, router.clone())?;
-        endpoint.set_idle_timeout(IDLE_TIMEOUT);
-        let lower_peers = config.peers.into_iter().filter(|&(node, _)| node < local);
-        endpoint.set_dial_targets(
-            lower_peers
-                .map(|(node, address)| (NodeId::Member { member, node }, address))
-                .collect(),
-        );
+        let transport = start_transport(config, router.clone())?;
         // A random start keeps a response to a previous process from matching a call of this one.
         let next_call_id = AtomicU64::new(rand::random());
         Ok((
             Self {
                 local,
-                endpoint,
+                transport,
                 router,
                 next_call_id,
                 outgoing_frames: outgoing_frames.into(),
@@ -250,11 +275,16 @@ impl Links {
     }
 
     pub(crate) fn get_endpoint(&self) -> &Endpoint {
-        &self.endpoint
+        match &self.transport {
+            Transport::Tls(endpoint) => endpoint,
+            #[cfg(test)]
+            Transport::Simulated(_) => panic!("a simulated node has no TLS endpoint"),
+        }
     }
 
     pub(crate) fn set_trust(&self, trust: Trust) {
-        self.endpoint.set_trust(self.router.restrict_trust(trust));
+        self.get_endpoint()
+            .set_trust(self.router.restrict_trust(trust));
     }
 
     /// Returns the siblings that this node reaches, directly or through another one.
@@ -354,12 +384,13 @@ impl Links {
     fn send_frame(&self, node: u8, frame: &Frame) -> bool {
         let mut bytes = encode(frame);
         bytes.extend_from_slice(&self.router.key_check);
-        self.endpoint.send(
-            NodeId::Member {
-                member: self.router.member,
-                node,
-            },
-            bytes.into(),
-        )
+        let member = self.router.member;
+        match &self.transport {
+            Transport::Tls(endpoint) => {
+                endpoint.send(NodeId::Member { member, node }, bytes.into())
+            }
+            #[cfg(test)]
+            Transport::Simulated(endpoint) => endpoint.send(node, bytes.into()),
+        }
     }
 }

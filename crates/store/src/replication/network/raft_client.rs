@@ -135,10 +135,10 @@ impl RaftNetworkV2<Types> for RaftClient {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::harness::{Group, wait_until};
+    use crate::tests::harness::{Group, apply, simulated_test, wait_until};
     use crate::types::log_ids::create_log_id;
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     async fn vote_whose_sync_outlasts_the_replication_timeout_is_received() {
         let group = Group::start(1).await;
         let node = &group.get_store(0).inner.node;

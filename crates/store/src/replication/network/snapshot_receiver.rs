@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc, watch};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::links::Links;
@@ -19,6 +18,7 @@ use crate::replication::replica::Replica;
 use crate::storage::snapshot::{Chunk, Cursor, Snapshot, SnapshotData, SnapshotOffer};
 use crate::types::error::Unavailability;
 use crate::types::log_ids::{LogId, Vote};
+use crate::types::runtime::{Spawner, block_on, spawn_thread};
 
 const BUFFERED_CHUNK_COUNT: usize = 4;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
@@ -50,7 +50,7 @@ impl Transfer {
         let (directory, links, runtime) = (
             node.directory.clone(),
             node.links.clone(),
-            Handle::current(),
+            Spawner::get_current(),
         );
         let (received_offer, source) = (offer.clone(), (offer.source, offer.transfer_id));
         let start_fetching = move |cursor| {
@@ -61,14 +61,12 @@ impl Transfer {
                     () = progress.closed() => {}
                 }
             });
-            std::iter::from_fn(move || chunks.blocking_recv())
+            std::iter::from_fn(move || block_on(chunks.recv()))
         };
         Self {
             offer,
             last_chunk_at,
-            writer: spawn_blocking(move || {
-                directory.receive_state(&received_offer, start_fetching)
-            }),
+            writer: spawn_thread(move || directory.receive_state(&received_offer, start_fetching)),
         }
     }
 }
@@ -160,7 +158,7 @@ impl SnapshotReceiver {
         if let Some(higher_vote) = replica.storage.log.get_vote().filter(|&own| own > vote) {
             return Ok(Some(higher_vote));
         }
-        let result = spawn_blocking(take_state)
+        let result = spawn_thread(take_state)
             .await
             .map_err(io::Error::from)
             .flatten();
@@ -180,6 +178,6 @@ impl SnapshotReceiver {
         let mut current = self.0.lock().await;
         *current = None;
         let directory = node.directory.clone();
-        spawn_blocking(move || directory.delete_partial_state()).await?
+        spawn_thread(move || directory.delete_partial_state()).await?
     }
 }

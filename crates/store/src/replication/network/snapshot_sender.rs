@@ -10,7 +10,6 @@ use std::time::Duration;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 use openraft::{LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use super::messages::{AppendResponse, RaftMessage};
@@ -21,6 +20,7 @@ use crate::state::operations::{Membership, Types};
 use crate::storage::snapshot::{Chunk, Cursor, Snapshot, SnapshotData, SnapshotSource};
 use crate::types::error::Unavailability;
 use crate::types::log_ids::{LogId, Vote};
+use crate::types::runtime::spawn_blocking;
 
 /// Covers syncing and loading the largest index.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(900);
@@ -184,7 +184,7 @@ mod tests {
     use openraft::RaftSnapshotBuilder;
 
     use super::*;
-    use crate::harness::{Group, create_reports, save_with_retries};
+    use crate::tests::harness::{Group, apply, create_reports, save_with_retries, simulated_test};
 
     const TRANSFER: (u8, u64) = (1, 7);
 
@@ -194,7 +194,7 @@ mod tests {
         read.await.unwrap()
     }
 
-    #[tokio::test]
+    #[apply(simulated_test)]
     #[should_panic(expected = "the transfer starts over")]
     async fn known_issue_restarted_source_continues_a_transfer() {
         let mut group = Group::start(1).await;

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use nilhaven_crypto::Token;
 
 use crate::engine::rewritable::FULL_DISK_FILE;
-use crate::harness::*;
 use crate::test_data::create_plaintext_keys;
+use crate::tests::harness::*;
 use crate::{RetractOutcome, SaveOutcome, StoredReport};
 
 /// The identifier is random text, which compression leaves as it is.
@@ -121,7 +121,7 @@ async fn start_with_reports(mut group: Group) -> Group {
     group
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn compaction_reaches_old_empty_and_quarantined_disks() {
     let mut group = start_with_reports(Group::new(5)).await;
     group.kill_node(3);
@@ -161,7 +161,7 @@ async fn compaction_reaches_old_empty_and_quarantined_disks() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn compaction_starts_by_itself_and_again_after_a_late_retry() {
     let mut group = Group::new(3);
     group.options.compaction_delay_ms = 100;
@@ -176,7 +176,7 @@ async fn compaction_starts_by_itself_and_again_after_a_late_retry() {
     wait_for_erasure(&group, first_index + 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn status_names_the_full_disk_that_stops_a_compaction() {
     let mut group = Group::start(1).await;
     let marker = group.get_data_directory(0).join(FULL_DISK_FILE);
@@ -205,7 +205,7 @@ fn assert_encrypted(group: &Group) {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn reports_stay_encrypted_through_a_rotation_and_a_snapshot() {
     let mut group = Group::new(3);
     group.options.request_timeout_ms = 30_000;

@@ -1,8 +1,8 @@
 //! A log entry that one replica or every replica cannot apply.
 
-use crate::harness::{Group, create_report, wait_until};
 use crate::state::applied::RECORDS;
 use crate::state::schema::create_report_key;
+use crate::tests::harness::{Group, apply, create_report, simulated_test, wait_until};
 
 /// Makes a save of the report `bad` fail on `node`.
 fn write_undecodable_row(group: &Group, node: usize) {
@@ -17,7 +17,7 @@ fn has_quarantine(group: &Group, node: usize) -> bool {
     group.get_data_directory(node).join("quarantine").exists()
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn entry_that_no_node_can_apply_quarantines_nothing() {
     let group = Group::start(1).await;
     let get_run = || Some(group.get_store(0).inner.node.get_replica().ok()?.raft_id);
@@ -33,14 +33,14 @@ async fn entry_that_no_node_can_apply_quarantines_nothing() {
     assert!(!has_quarantine(&group, 0));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn node_that_alone_cannot_apply_an_entry_fetches_a_copy() {
     let group = Group::start(3).await;
     let leader = group.find_leader().await;
     let follower = (leader + 1) % 3;
     write_undecodable_row(&group, follower);
     let reports = vec![create_report("bad", &[1])];
-    crate::harness::save_with_retries(group.get_store(leader), reports).await;
+    crate::tests::harness::save_with_retries(group.get_store(leader), reports).await;
     group.wait_for_report_count(1, 1).await;
     assert!(has_quarantine(&group, follower));
 }

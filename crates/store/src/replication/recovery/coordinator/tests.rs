@@ -2,7 +2,9 @@ use std::sync::Arc;
 
 use super::*;
 use crate::engine::executor::DiskExecutor;
-use crate::harness::{Group, create_reports, save_with_retries, wait_until};
+use crate::tests::harness::{
+    Group, apply, create_reports, save_with_retries, simulated_test, wait_until,
+};
 
 fn get_node(group: &Group, number: usize) -> &Arc<Node> {
     &group.get_store(number).inner.node
@@ -13,7 +15,7 @@ fn get_disk(group: &Group, number: usize) -> DiskExecutor {
     replica.storage.disk.clone()
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn generation_starts_although_one_freeze_outlasts_the_freeze_timeout() {
     let group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
@@ -29,7 +31,7 @@ async fn generation_starts_although_one_freeze_outlasts_the_freeze_timeout() {
     group.wait_for_report_count(0, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn node_with_a_slow_disk_awaits_the_founder_of_its_prepared_generation() {
     let group = Group::start(1).await;
     let node = get_node(&group, 0);
@@ -50,7 +52,7 @@ async fn node_with_a_slow_disk_awaits_the_founder_of_its_prepared_generation() {
     extend_freezes_during(node, [0], start_follower).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn majority_recovers_after_a_node_fails_between_freeze_and_prepare() {
     let mut group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
@@ -88,7 +90,7 @@ async fn prepare_with_node_2_as_founder(group: &Group) -> Vec<FrozenReport> {
     frozen
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn majority_recovers_without_the_founder_of_a_prepared_generation() {
     let mut group = Group::start(3).await;
     let founder = prepare_with_node_2_as_founder(&group).await[2].raft_id;
@@ -117,7 +119,7 @@ async fn majority_recovers_without_the_founder_of_a_prepared_generation() {
     assert!(!quarantine.exists(), "the founder's intact disk diverged");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn run_that_is_admitted_during_its_probes_is_not_restarted() {
     let mut group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;

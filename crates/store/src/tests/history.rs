@@ -14,10 +14,10 @@ use nilhaven_store::{
     StoreConfig, StoreError,
 };
 
-use crate::api_tokens::{TestFence, publish_witnesses_at_gate};
-use crate::harness::{
-    Group, copy_directory, create_reports, look_up_level, save_with_retries, wait_for_lookup,
-    wait_until,
+use super::api_tokens::{TestFence, publish_witnesses_at_gate};
+use super::harness::{
+    Group, apply, copy_directory, create_reports, look_up_level, save_with_retries, simulated_test,
+    wait_for_lookup, wait_until,
 };
 
 /// A group whose witness includes reports 0 to 9.
@@ -111,7 +111,7 @@ impl Member {
 }
 
 /// Processes that are resumed from a memory snapshot see this: no run starts, and the witness is ahead.
-#[tokio::test]
+#[apply(simulated_test)]
 async fn running_group_falls_behind_once_the_witness_is_ahead_of_its_log() {
     let Member { group } = Member::start(3).await;
     (group.witness).send_modify(|witness| witness.as_mut().unwrap().index += 1_000);
@@ -130,7 +130,7 @@ async fn running_group_falls_behind_once_the_witness_is_ahead_of_its_log() {
     group.wait_for_level(9, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 #[should_panic(expected = "the resumed group answers")]
 async fn known_issue_resumed_group_answers_until_it_has_read_the_witness_again() {
     // The group stands for one that is resumed from a memory snapshot, after which report 10 was acknowledged.
@@ -142,7 +142,7 @@ async fn known_issue_resumed_group_answers_until_it_has_read_the_witness_again()
     assert!(level > 0, "the resumed group answers");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn one_real_disk_replaces_empty_or_old_ones_of_a_later_generation() {
     for (size, has_old_copies) in [(3, false), (5, true)] {
         let mut member = Member::start(size).await;
@@ -175,7 +175,7 @@ async fn one_real_disk_replaces_empty_or_old_ones_of_a_later_generation() {
 }
 
 /// Such a disk names the same node as its leader, and its log IDs exceed those of the running group.
-#[tokio::test]
+#[apply(simulated_test)]
 async fn real_disk_replaces_a_group_with_the_same_term_and_leader_node() {
     let mut group = Group::new(3);
     let mut earlier_groups = Vec::new();
@@ -222,7 +222,7 @@ async fn real_disk_replaces_a_group_with_the_same_term_and_leader_node() {
     member.group.wait_for_report_count(1, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn group_without_a_witness_overwrites_no_disk_and_exports_only_what_it_has() {
     let mut member = Member::start(3).await;
     let witness = member.group.witness.send_replace(None);
@@ -261,7 +261,7 @@ async fn group_without_a_witness_overwrites_no_disk_and_exports_only_what_it_has
     member.group.wait_for_report_count(9, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn restored_reports_count_once_the_loss_is_accepted_and_a_late_real_disk_is_kept() {
     let mut member = Member::start(3).await;
     assert!(!member.group.get_store(0).accept_loss(None).await.unwrap());
@@ -304,7 +304,7 @@ async fn restored_reports_count_once_the_loss_is_accepted_and_a_late_real_disk_i
     assert_eq!(member.group.get_store(1).list_kept_quarantines(), [kept]);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn two_lost_disks_leave_the_witness_of_a_later_leader_on_the_third() {
     let mut member = Member::start(3).await;
     let previous = *member.group.witness.borrow();
@@ -322,7 +322,7 @@ async fn two_lost_disks_leave_the_witness_of_a_later_leader_on_the_third() {
     member.group.wait_for_report_count(9, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn witness_of_release_0_3_0_needs_only_its_leader() {
     let mut member = Member::start(3).await;
     (member.group.witness).send_modify(|witness| witness.as_mut().unwrap().index = 0);
@@ -334,7 +334,7 @@ async fn witness_of_release_0_3_0_needs_only_its_leader() {
     member.wait_for_error(HistoryError::Behind).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn group_that_is_unverified_or_behind_acknowledges_no_write() {
     let mut member = Member::start(3).await;
     let witness = member.group.witness.send_replace(None);
@@ -361,7 +361,7 @@ async fn group_that_is_unverified_or_behind_acknowledges_no_write() {
 }
 
 /// The gate of the new leader passes every position, as one of a higher term does.
-#[tokio::test]
+#[apply(simulated_test)]
 async fn write_gate_passes_no_entry_of_a_replaced_history() {
     let mut group = Group::start(3).await;
     let is_committed = Arc::new(AtomicBool::new(false));
@@ -398,7 +398,7 @@ async fn write_gate_passes_no_entry_of_a_replaced_history() {
     group.wait_for_report_count(0, 0).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn unpublished_history_is_behind_once_the_replaced_one_has_continued() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);
@@ -421,7 +421,7 @@ async fn unpublished_history_is_behind_once_the_replaced_one_has_continued() {
     member.group.wait_for_report_count(10, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn loss_is_accepted_only_once_the_write_gate_has_passed_the_new_history() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);
@@ -443,7 +443,7 @@ async fn loss_is_accepted_only_once_the_write_gate_has_passed_the_new_history() 
     assert!(!store.accept_loss(None).await.unwrap());
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn member_of_release_0_2_0_without_a_witness_is_behind_on_empty_disks() {
     let mut group = Group::new(3);
     group.history_settings.predates_witnesses = true;
@@ -479,7 +479,7 @@ async fn is_token_valid(group: &Group, secret: &TokenSecret) -> bool {
     is_valid
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn old_disks_inherit_the_newer_tokens_of_the_nodes_and_none_of_an_abandoned_history() {
     let mut member = Member::start(3).await;
     // The second round starts from a history that has replaced another.
@@ -517,7 +517,7 @@ async fn old_disks_inherit_the_newer_tokens_of_the_nodes_and_none_of_an_abandone
     assert!(!is_token_valid(&member.group, &secret).await);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn loss_is_accepted_only_in_the_expected_generation() {
     let mut member = Member::start(3).await;
     let mut founders = Vec::new();
@@ -539,7 +539,7 @@ async fn loss_is_accepted_only_in_the_expected_generation() {
     member.group.wait_until_ready().await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn failed_leader_with_uncommitted_entries_rejoins_a_group_that_is_behind() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);
@@ -573,7 +573,7 @@ async fn failed_leader_with_uncommitted_entries_rejoins_a_group_that_is_behind()
 }
 
 /// Both markers are intact, and neither disk shows that its node has voted on another machine.
-#[tokio::test]
+#[apply(simulated_test)]
 async fn majority_that_returns_to_earlier_machines_is_behind_until_the_third_node_replaces_it() {
     let mut member = Member::start(3).await;
     let machines = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -622,7 +622,7 @@ async fn majority_that_returns_to_earlier_machines_is_behind_until_the_third_nod
     member.group.wait_for_report_count(10, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn every_node_falls_behind_once_other_machines_have_started_a_history() {
     let member = Member::start(3).await;
     (member.group.witness).send_modify(|witness| witness.as_mut().unwrap().epoch = 1 << 32);
@@ -633,7 +633,7 @@ async fn every_node_falls_behind_once_other_machines_have_started_a_history() {
     .await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn node_answers_lookups_only_under_a_lease_of_the_fence() {
     let member = Member::start(1).await;
     let store = member.group.get_store(0);
@@ -651,7 +651,7 @@ async fn node_answers_lookups_only_under_a_lease_of_the_fence() {
 }
 
 /// See journal/bugs/restore-needs-every-committee.md. Committee 0 stores the witness, and another committee is down.
-#[tokio::test]
+#[apply(simulated_test)]
 #[should_panic(expected = "the restore needs every committee")]
 async fn known_issue_restore_fails_while_another_committee_is_down() {
     let mut member = Member::start(1).await;
@@ -691,7 +691,7 @@ async fn start_history_elsewhere() -> BTreeSet<FenceTag> {
     fence.list_tags()
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn ended_history_stops_lookups_and_reads_without_committee_0_and_after_a_restart() {
     let (mut member, tags) = tokio::join!(Member::start(3), start_history_elsewhere());
     member.group.witness.send_replace(None);
@@ -730,7 +730,7 @@ async fn ended_history_stops_lookups_and_reads_without_committee_0_and_after_a_r
     assert!(store.check_history_for_read().await.is_err());
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn ended_history_is_behind_although_committee_0_has_lost_the_later_witness() {
     let (member, tags) = tokio::join!(Member::start(1), start_history_elsewhere());
     let store = member.group.get_store(0);
@@ -747,7 +747,7 @@ async fn ended_history_is_behind_although_committee_0_has_lost_the_later_witness
     assert_eq!(wait_for_lookup(store, 9).await, 1);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn retraction_can_be_repeated_after_its_restore() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);
@@ -826,7 +826,7 @@ async fn loss_is_accepted_only_once_the_scoring_service_has_scored_the_restored_
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn replacement_history_is_current_without_any_witness() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);
@@ -838,7 +838,7 @@ async fn replacement_history_is_current_without_any_witness() {
 }
 
 /// For the other nodes the acceptance names another witness than theirs, as one by release 0.4.0 does.
-#[tokio::test]
+#[apply(simulated_test)]
 async fn running_nodes_follow_an_acceptance_that_does_not_name_their_witness() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);
@@ -857,7 +857,7 @@ async fn running_nodes_follow_an_acceptance_that_does_not_name_their_witness() {
     member.group.wait_until_ready().await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn revocation_in_a_store_that_is_behind_takes_effect_without_an_acknowledgement() {
     let mut member = Member::start(3).await;
     let store = member.group.get_store(0);

@@ -9,11 +9,12 @@ use nilhaven_store::{
     Filler, ReportState, RetractOutcome, Store, StoreError, StoredReport, build_initial_state,
 };
 
-use crate::harness::{
-    Group, create_report, create_reports, create_storage_keys, look_up, save_with_retries,
+use super::harness::{
+    Group, apply, create_report, create_reports, create_storage_keys, look_up, save_with_retries,
+    simulated_test,
 };
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn retried_report_counts_once_and_other_content_conflicts() {
     let group = Group::start(3).await;
     let report = create_report("case-1", &[1, 2, 2]);
@@ -55,7 +56,7 @@ async fn retried_report_counts_once_and_other_content_conflicts() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn retraction_restores_the_features_and_survives_a_late_retry() {
     let group = Group::start(3).await;
     let store = group.get_store(1);
@@ -99,7 +100,7 @@ async fn retraction_restores_the_features_and_survives_a_late_retry() {
     assert_eq!(look_up(store, 7), expected);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn expiry_follows_the_clock_in_both_directions() {
     const NOW_MS: u64 = 1_800_000_000_000;
     const DAY_MS: u64 = 86_400_000;
@@ -138,7 +139,7 @@ async fn expiry_follows_the_clock_in_both_directions() {
     group.wait_for_report_count(1, 2).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn export_pages_through_imports_and_retractions() {
     let group = Group::start(3).await;
     let store = group.get_store(2);
@@ -174,7 +175,7 @@ async fn export_pages_through_imports_and_retractions() {
     assert_eq!(retracted, [("never-saved", false), ("report-17", false)]);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn invalid_report_fails_the_call_and_saves_nothing() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -199,7 +200,7 @@ async fn invalid_report_fails_the_call_and_saves_nothing() {
     assert_eq!(store.export_reports(None, 10).await.unwrap(), []);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn initial_state_behaves_like_saved_reports_and_reaches_an_empty_replica() {
     let mut group = Group::new(3);
     let mut reports = create_reports(0..1_000);

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use nilhaven_store::{Role, Store};
 
-use crate::harness::{Group, create_report, create_reports, save_with_retries, wait_until};
+use super::harness::{
+    Group, apply, create_report, create_reports, save_with_retries, simulated_test, wait_until,
+};
 
 async fn wait_for_leader(group: &Group, node: usize) {
     let is_leader = || group.get_store(node).get_status().role == Role::Leader;
     wait_until("the fit node leads", is_leader).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn leader_without_relays_or_the_time_hands_over_to_the_only_node_with_them() {
     let faults: [fn(&Store); 2] = [
         |store| store.set_relay_check(Arc::new(|| false)),
@@ -34,7 +36,7 @@ async fn leader_without_relays_or_the_time_hands_over_to_the_only_node_with_them
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn leader_stays_while_every_node_has_the_same_fault() {
     let group = Group::start(3).await;
     let read_counts = [(); 3].map(|()| Arc::new(AtomicUsize::new(0)));
@@ -59,7 +61,7 @@ async fn leader_stays_while_every_node_has_the_same_fault() {
     assert!(applied_indexes.len() <= 3, "{applied_indexes:?}");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn leader_with_slow_links_to_its_siblings_hands_over() {
     let group = Group::start(3).await;
     let slow_node = group.find_leader().await;

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{BUCKET_COUNT, MaxReportAge, ReportState, Store};
 
-use crate::harness::{
-    Group, create_report, create_reports, look_up, look_up_level, save_with_retries,
-    wait_for_lookup, wait_until,
+use super::harness::{
+    Group, apply, create_report, create_reports, look_up, look_up_level, save_with_retries,
+    simulated_test, wait_for_lookup, wait_until,
 };
 
 pub const DAY_MS: i64 = 86_400_000;
@@ -17,7 +17,7 @@ pub fn set_time(store: &Store, time_ms: i64) {
     store.set_unix_clock(Arc::new(move || Some(time_ms as u64)));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn shard_that_was_built_under_a_wrong_clock_is_discarded_after_the_correction() {
     let mut group = Group::new(1);
     group.scorers[0] = ScorerConfig::RecencyDecay {
@@ -40,7 +40,7 @@ async fn shard_that_was_built_under_a_wrong_clock_is_discarded_after_the_correct
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn purge_spares_a_report_that_has_expired_only_by_the_clock_of_the_leader() {
     let group = Group::start(3).await;
     let leader = group.find_leader().await;
@@ -73,7 +73,7 @@ async fn purge_spares_a_report_that_has_expired_only_by_the_clock_of_the_leader(
     .await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn reports_that_are_saved_after_their_expiry_never_count() {
     let mut group = Group::new(1);
     group.options.request_timeout_ms = 30_000;
@@ -88,7 +88,7 @@ async fn reports_that_are_saved_after_their_expiry_never_count() {
     assert_eq!(outcomes, [nilhaven_store::SaveOutcome::Created; 10_000]);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn purge_waits_for_reports_whose_expiry_is_due() {
     let mut group = Group::new(1);
     group.options.request_timeout_ms = 30_000;
@@ -105,7 +105,7 @@ async fn purge_waits_for_reports_whose_expiry_is_due() {
     assert_eq!(purge.await.unwrap(), (5_000, None));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn levels_and_shards_are_withheld_only_while_a_doubt_about_the_time_affects_a_report() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -142,7 +142,7 @@ async fn levels_and_shards_are_withheld_only_while_a_doubt_about_the_time_affect
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn day_is_unknown_while_the_possible_times_span_a_midnight() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -161,7 +161,7 @@ async fn day_is_unknown_while_the_possible_times_span_a_midnight() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn levels_are_withheld_until_the_required_report_age_is_applied() {
     let group = Group::start(1).await;
     let (store, report) = (group.get_store(0), create_report("case-1", &[1]));
@@ -196,7 +196,7 @@ async fn levels_are_withheld_until_the_required_report_age_is_applied() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn node_answers_no_lookup_after_an_outage_until_overdue_reports_have_expired() {
     let mut group = Group::start(1).await;
     set_time(group.get_store(0), 0);
@@ -209,7 +209,7 @@ async fn node_answers_no_lookup_after_an_outage_until_overdue_reports_have_expir
     assert_eq!(wait_for_lookup(group.get_store(0), 1).await, 0);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn follower_answers_while_only_an_agreeing_clock_of_the_leader_is_behind() {
     let group = Group::start(3).await;
     let follower = group.get_store((group.find_leader().await + 1) % 3);
@@ -227,7 +227,7 @@ async fn follower_answers_while_only_an_agreeing_clock_of_the_leader_is_behind()
     .await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn shards_are_discarded_while_the_leader_never_catches_up_with_its_clock() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -253,7 +253,7 @@ async fn shards_are_discarded_while_the_leader_never_catches_up_with_its_clock()
     (tokio::time::timeout(timeout, wait_for_discard).await).expect("the shard is kept");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn purge_stops_at_a_report_whose_expiry_is_not_proven() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -269,7 +269,7 @@ async fn purge_stops_at_a_report_whose_expiry_is_not_proven() {
     assert!(error.contains("nilhaven confirm-time"), "{error}");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn follower_answers_no_lookup_while_the_expiry_or_the_day_is_not_that_of_its_time() {
     let mut group = Group::new(3);
     group.scorers.fill(ScorerConfig::RecencyDecay {
@@ -294,7 +294,7 @@ async fn follower_answers_no_lookup_while_the_expiry_or_the_day_is_not_that_of_i
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn shards_are_discarded_without_delay_only_for_a_large_overdue_backlog() {
     let mut group = Group::new(1);
     group.options.request_timeout_ms = 30_000;
@@ -319,7 +319,7 @@ async fn shards_are_discarded_without_delay_only_for_a_large_overdue_backlog() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn record_is_marked_as_expired_only_if_it_is_overdue_at_every_possible_time() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -339,7 +339,7 @@ async fn record_is_marked_as_expired_only_if_it_is_overdue_at_every_possible_tim
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn expiry_backlog_ends_when_a_corrected_clock_leaves_no_report_due() {
     let group = Group::start(1).await;
     let store = group.get_store(0);

@@ -10,9 +10,9 @@ use nilhaven_standby::DayLevels;
 use nilhaven_store::{BUCKET_COUNT, LogPosition, Store, StoreError, Unavailability};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::harness::{
-    Group, create_report, create_reports, create_token, look_up_level, save_with_retries,
-    wait_until,
+use super::harness::{
+    Group, apply, create_report, create_reports, create_token, look_up_level, save_with_retries,
+    simulated_test, wait_until,
 };
 
 const TOKEN_COUNT: u64 = 300;
@@ -73,7 +73,7 @@ async fn assert_tables_match_lookups(store: &Store, tables: &Tables) {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn shards_plus_changes_equal_the_live_levels_across_splits_snapshots_and_restarts() {
     let mut group = Group::new(3);
     group.options.retained_log_bytes = 0;
@@ -115,7 +115,7 @@ async fn shards_plus_changes_equal_the_live_levels_across_splits_snapshots_and_r
     assert!(find_publisher(&group).await.get_leader_position() > Some(position));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn overlapping_build_cancels_an_earlier_one_and_positions_pass_another_history() {
     let group = Group::start(1).await;
     let store = find_publisher(&group).await;
@@ -146,7 +146,7 @@ async fn overlapping_build_cancels_an_earlier_one_and_positions_pass_another_his
     assert!(store.get_leader_position() > Some(other));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn large_import_discards_the_shards() {
     let mut group = Group::new(1);
     group.options.request_timeout_ms = 60_000;
@@ -164,7 +164,7 @@ async fn large_import_discards_the_shards() {
     assert_eq!(scan.read_levels().unwrap().len(), 270_000);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn acknowledgements_wait_for_the_gate_of_the_leader() {
     let group = Group::start(3).await;
     let leader = group.find_leader().await;

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use nilhaven_api::TokenFreshness::{Confirmed, Current, Fenced, Local};
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
 use nilhaven_store::{FenceTag, Store, StoreError, Unavailability, Witness};
+use tokio::time::Instant;
 
-use crate::harness::*;
+use super::harness::*;
 
 fn to_credential(secret: &TokenSecret) -> Credential<'_> {
     Credential::Secret(secret.as_str().as_bytes())
@@ -97,7 +98,7 @@ pub fn publish_witnesses_at_gate(group: &Group) {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_stale_node_checks_tokens_but_never_rejects_a_new_one() {
     let group = Group::start(3).await;
     let secret = create_token(&group, "operator").await;
@@ -131,7 +132,7 @@ async fn a_stale_node_checks_tokens_but_never_rejects_a_new_one() {
 }
 
 /// The reason why such a group needs no `token_timeout_ms`.
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_group_of_three_acknowledges_no_revocation_without_a_partitioned_node() {
     let group = Group::start(3).await;
     create_token(&group, "payments").await;
@@ -146,7 +147,7 @@ async fn a_group_of_three_acknowledges_no_revocation_without_a_partitioned_node(
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_partitioned_node_stops_trusting_its_tokens_and_then_learns_of_a_revocation() {
     let mut group = Group::new(5);
     group.options.token_timeout_ms = Some(2000);
@@ -170,7 +171,7 @@ async fn a_partitioned_node_stops_trusting_its_tokens_and_then_learns_of_a_revoc
     assert_eq!(check_secret(Confirmed), Some(false));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn two_old_or_empty_disks_revive_no_token() {
     let mut group = Group::start(3).await;
     let old_secret = create_token(&group, "old").await;
@@ -220,7 +221,7 @@ async fn two_old_or_empty_disks_revive_no_token() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn one_running_node_confirms_tokens_without_a_leader() {
     let mut group = Group::start(3).await;
     let secret = create_token(&group, "operator").await;
@@ -242,7 +243,7 @@ async fn one_running_node_confirms_tokens_without_a_leader() {
     assert!(!store.is_ready());
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_node_that_missed_a_revocation_confirms_no_other_node() {
     let mut group = Group::start(5).await;
     create_token(&group, "operator").await;
@@ -267,7 +268,7 @@ async fn a_node_that_missed_a_revocation_confirms_no_other_node() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_revocation_beside_reports_does_not_wait_for_publication() {
     let group = Group::start(3).await;
     create_token(&group, "operator").await;
@@ -288,7 +289,7 @@ async fn a_revocation_beside_reports_does_not_wait_for_publication() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_node_that_is_cut_off_trusts_tokens_only_under_the_fence() {
     let group = Group::start(5).await;
     let secret = create_token(&group, "operator").await;
@@ -333,14 +334,14 @@ async fn a_node_that_is_cut_off_trusts_tokens_only_under_the_fence() {
 }
 
 /// A client repeats a call at another node after 2 s, where a token that revokes itself gets 401.
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_revocation_without_a_witness_ends_before_a_client_hedges_it() {
     let group = Group::start(1).await;
     create_token(&group, "operator").await;
     (group.get_store(0)).set_write_gate(Arc::new(|_, _| Box::pin(std::future::pending())));
     // A busy machine can delay any one attempt.
     for _ in 0..10 {
-        let started_at = std::time::Instant::now();
+        let started_at = Instant::now();
         revoke_token(&group, "operator").await;
         if started_at.elapsed() < Duration::from_secs(2) {
             return;
@@ -349,7 +350,7 @@ async fn a_revocation_without_a_witness_ends_before_a_client_hedges_it() {
     panic!("every revocation took at least 2 s");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_revocation_that_every_node_has_takes_effect_and_fails_until_the_fence_has_it() {
     let group = Group::start(1).await;
     let secret = create_token(&group, "operator").await;
@@ -368,7 +369,7 @@ async fn a_revocation_that_every_node_has_takes_effect_and_fails_until_the_fence
     revoke_token(&group, "operator").await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_revocation_that_every_node_has_gets_a_witness() {
     let group = Group::start(3).await;
     create_token(&group, "operator").await;
@@ -377,7 +378,7 @@ async fn a_revocation_that_every_node_has_gets_a_witness() {
     assert_ne!(*group.witness.borrow(), Some(Witness::default()));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn a_node_that_is_cut_off_before_its_history_check_refuses_the_revoked_config_token() {
     let mut group = Group::start(5).await;
     let secret = create_token(&group, "operator").await;
@@ -409,7 +410,7 @@ async fn a_node_that_is_cut_off_before_its_history_check_refuses_the_revoked_con
     assert_eq!(check(to_credential(&secret)), Some(true));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis() {
     let group = Group::start(5).await;
     let secret = create_token(&group, "operator").await;
@@ -431,7 +432,7 @@ async fn node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis() {
     assert_eq!(check(Local), Some(false));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence() {
     let mut group = Group::start(1).await;
     let secret = create_token(&group, "operator").await;
@@ -467,7 +468,7 @@ async fn older_disks_accept_no_token_for_the_store_until_a_read_of_the_fence() {
     assert!(matches!(caller, Ok(Some(_))), "{caller:?}");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn node_that_missed_a_revocation_accepts_no_token_from_siblings_on_older_disks() {
     let mut group = Group::start(5).await;
     let secret = create_token(&group, "operator").await;
@@ -515,7 +516,7 @@ async fn start_replaced_group() -> (Group, TokenSecret) {
     (replaced, secret)
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverified_read() {
     let (replaced, secret) = start_replaced_group().await;
     let store = replaced.get_store(0);
@@ -531,7 +532,7 @@ async fn replaced_node_that_still_runs_accepts_no_revoked_token_for_an_unverifie
 }
 
 /// Writes and the token routes require `Current`, and the status requires `Local`.
-#[tokio::test]
+#[apply(simulated_test)]
 #[should_panic(expected = "the revoked token is accepted")]
 async fn known_issue_replaced_node_that_still_runs_accepts_a_revoked_token_for_writes_and_status() {
     let (replaced, secret) = start_replaced_group().await;

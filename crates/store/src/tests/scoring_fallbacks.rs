@@ -10,10 +10,10 @@ use nilhaven_scoring::testing::{Status, TestService};
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use tokio::sync::Mutex;
 
-use crate::harness::{
+use super::harness::{
     Group, create_report, create_reports, save_with_retries, wait_for_lookup, wait_until,
 };
-use crate::scoring::{
+use super::scoring::{
     create_config, start_constant_service, start_group_with_service, wait_for_first_sweep,
 };
 

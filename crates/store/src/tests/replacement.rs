@@ -6,10 +6,10 @@ use std::time::Duration;
 use nilhaven_api::{AuditAction, Caller, LevelChange, Scope, StatisticsRow, TokenSecret};
 use nilhaven_store::{HistoryError, Role, SaveOutcome, build_initial_state};
 
-use crate::audit::{list_entries, record_event};
-use crate::harness::{
-    Group, create_report, create_reports, create_storage_keys, look_up, save_with_retries,
-    wait_until,
+use super::audit::{list_entries, record_event};
+use super::harness::{
+    Group, apply, create_report, create_reports, create_storage_keys, look_up, save_with_retries,
+    simulated_test, wait_until,
 };
 
 /// Starts a group whose first `report_count` reports are in no log, and empties a follower, which it returns.
@@ -38,7 +38,7 @@ fn count_copies(group: &Group, node: usize) -> usize {
     fs::read_dir(group.get_data_directory(node).join("write-copies")).map_or(0, Iterator::count)
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn three_nodes_acknowledge_writes_while_one_lacks_the_state() {
     let (mut group, new_node) = start_with_empty_follower(3, 10).await;
     let blocker = start_with_blocked_transfer(&mut group, new_node);
@@ -59,7 +59,7 @@ async fn three_nodes_acknowledge_writes_while_one_lacks_the_state() {
     .await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
     let (mut group, new_node) = start_with_empty_follower(3, 10).await;
     let blocker = start_with_blocked_transfer(&mut group, new_node);
@@ -99,7 +99,7 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
         .unwrap();
     let tokens = leader.list_api_tokens().await.unwrap();
     record_event(leader, AuditAction::Amend).await.unwrap();
-    let recorded_by = jiff::Timestamp::now();
+    let recorded_by = jiff::Timestamp::from_millisecond(leader.get_unix_ms().unwrap()).unwrap();
     group.witness.send_replace(leader.get_leader_witness());
 
     group.kill_all();
@@ -127,7 +127,7 @@ async fn writes_during_a_transfer_survive_the_loss_of_both_other_disks() {
     assert_eq!(saved_rows, rows);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn intact_node_that_needs_a_snapshot_has_every_write_after_the_loss_of_both_other_disks() {
     let mut group = Group::new(3);
     group.options.retained_log_bytes = 0;
@@ -203,7 +203,7 @@ async fn assert_transfer_resumed(group: &Group, node: usize, key_id: &[u8], repo
     assert_eq!(group.get_store(node).get_status().token_count, report_count);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn transfer_resumes_after_a_restart_of_the_receiver() {
     let (mut group, new_node) = start_with_empty_follower(3, 50_000).await;
     let key_id = start_slow_transfer(&mut group, new_node).await;
@@ -217,7 +217,7 @@ async fn transfer_resumes_after_a_restart_of_the_receiver() {
     assert_transfer_resumed(&group, new_node, &key_id, 50_001).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn transfer_that_resumes_after_a_key_rotation_ends_under_the_new_key() {
     let (mut group, new_node) = start_with_empty_follower(3, 50_000).await;
     start_slow_transfer(&mut group, new_node).await;
@@ -231,7 +231,7 @@ async fn transfer_that_resumes_after_a_key_rotation_ends_under_the_new_key() {
     .await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn transfer_resumes_under_another_leader() {
     let (mut group, new_node) = start_with_empty_follower(5, 50_000).await;
     let key_id = start_slow_transfer(&mut group, new_node).await;
@@ -246,7 +246,7 @@ async fn transfer_resumes_under_another_leader() {
     assert_transfer_resumed(&group, new_node, &key_id, 50_001).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn transfer_starts_over_once_its_source_has_restarted() {
     let (mut group, new_node) = start_with_empty_follower(5, 50_000).await;
     start_slow_transfer(&mut group, new_node).await;

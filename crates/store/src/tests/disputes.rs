@@ -10,7 +10,7 @@ use nilhaven_store::{
     AcknowledgedBallots, DisputeOutcome, DisputedReports, Receipt, Store, StoreError,
 };
 
-use crate::harness::*;
+use super::harness::*;
 
 const NOW_MS: i64 = 1_800_000_000_000;
 
@@ -57,7 +57,7 @@ async fn read_listed_reports(store: &Store, id: NoticeId) -> Option<DisputedRepo
     Some(store.read_disputed_reports(dispute).await.unwrap())
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn decision_reaches_every_report_and_a_second_dispute_finds_the_suspended_ones() {
     let group = start_group().await;
     let store = group.get_store(0);
@@ -88,7 +88,7 @@ async fn decision_reaches_every_report_and_a_second_dispute_finds_the_suspended_
     assert_eq!(store.get_status().live_report_count, 0);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn search_outlasts_a_restart_and_includes_a_report_behind_its_position() {
     let mut group = start_group().await;
     save_with_retries(group.get_store(0), vec![create_report("z", &[1])]).await;
@@ -110,7 +110,7 @@ async fn search_outlasts_a_restart_and_includes_a_report_behind_its_position() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn dispute_is_listed_although_its_report_is_retracted_during_the_search() {
     let group = start_group().await;
     let store = group.get_store(0);
@@ -130,7 +130,7 @@ async fn dispute_is_listed_although_its_report_is_retracted_during_the_search() 
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn restored_dispute_finds_a_report_that_is_not_live() {
     let (source, restored) = (start_group().await, start_group().await);
     let (source, store) = (source.get_store(0), restored.get_store(0));
@@ -147,7 +147,7 @@ async fn restored_dispute_finds_a_report_that_is_not_live() {
     assert_eq!(reports.report_ids, ["expired"]);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn ballot_of_a_failed_write_is_returned_only_after_the_write_gate_has_passed_it() {
     let group = start_group().await;
     let store = group.get_store(0);

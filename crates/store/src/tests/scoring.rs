@@ -13,7 +13,7 @@ use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use nilhaven_store::{BUCKET_COUNT, Store, StoredReport};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::harness::{
+use super::harness::{
     Group, create_report, create_reports, create_token, look_up_level, save_with_retries,
     wait_for_lookup, wait_until,
 };

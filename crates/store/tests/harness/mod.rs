@@ -1,5 +1,6 @@
-//! A group of real store nodes in one process, on loopback addresses and temporary directories.
+//! A group of store nodes in one process, on temporary directories.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ use nilhaven_store::{
 };
 use nilhaven_transport::certificates::{self, CertifiedKey};
 use nilhaven_transport::{Faults, LinkDelays, Trust};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -128,31 +130,27 @@ pub fn copy_directory(source: &Path, destination: &Path) {
     }
 }
 
-pub struct Group {
-    /// The size in the configuration of nodes that start from now on.
-    pub size: usize,
-    pub options: StoreOptions,
-    pub storage_keys: StorageKeys,
-    /// What the nodes read as their member's witness. Reads wait while it is `None`.
-    pub witness: watch::Sender<Option<Witness>>,
-    pub history_settings: HistorySettings,
-    /// The `[scorer]` table of each node.
-    pub scorers: [ScorerConfig; MAX_NODE_COUNT],
-    nodes: Vec<Option<(Store, Faults)>>,
-    addresses: Vec<SocketAddr>,
-    ca: CertifiedKey,
-    directory: TempDir,
+/// Where the nodes of a group run.
+pub trait Machines {
+    fn create() -> Self;
+    fn create_directory(&self) -> TempDir;
+    fn get_address(&self, node: usize) -> SocketAddr;
+    /// The node cannot dial `unlinked_peers`.
+    fn start_store(&self, config: StoreConfig, unlinked_peers: &[usize]) -> Store;
+    fn set_partition(&self, node: usize, inbound: bool, outbound: bool);
+    fn set_link_delay(&self, node: usize, delay: Duration);
+    fn read_unix_ms() -> u64;
 }
 
-impl Group {
-    /// Prepares a group without starting it.
-    pub fn new(size: usize) -> Self {
-        let filter =
-            tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
-        let _ = tracing_subscriber::fmt()
-            .with_env_filter(filter)
-            .with_test_writer()
-            .try_init();
+/// Threads and TLS connections, in real time.
+pub struct Loopback {
+    addresses: Vec<SocketAddr>,
+    /// Those of the newest store with each number.
+    faults: Mutex<BTreeMap<usize, Faults>>,
+}
+
+impl Machines for Loopback {
+    fn create() -> Self {
         // On a loopback address of its own, nothing else takes a port while its node restarts.
         let host = Ipv4Addr::new(
             127,
@@ -164,6 +162,76 @@ impl Group {
             .map(|_| TcpListener::bind((host, 0)).unwrap())
             .collect();
         Self {
+            addresses: listeners
+                .iter()
+                .map(|listener| listener.local_addr().unwrap())
+                .collect(),
+            faults: Mutex::default(),
+        }
+    }
+
+    fn create_directory(&self) -> TempDir {
+        TempDir::new().unwrap()
+    }
+
+    fn get_address(&self, node: usize) -> SocketAddr {
+        self.addresses[node]
+    }
+
+    fn start_store(&self, mut config: StoreConfig, unlinked_peers: &[usize]) -> Store {
+        static SILENT_LISTENER: std::sync::LazyLock<TcpListener> =
+            std::sync::LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap());
+        for &peer in unlinked_peers {
+            config.peers[peer].1 = SILENT_LISTENER.local_addr().unwrap().to_string();
+        }
+        if let (NodeId::Member { node, .. }, Some(faults)) = (config.local, &config.faults) {
+            self.faults.lock().insert(node.into(), faults.clone());
+        }
+        Store::start(config).unwrap()
+    }
+
+    fn set_partition(&self, node: usize, inbound: bool, outbound: bool) {
+        self.faults.lock()[&node].set_partition(inbound, outbound);
+    }
+
+    fn set_link_delay(&self, node: usize, delay: Duration) {
+        self.faults.lock()[&node].set_extra_delay(delay);
+    }
+
+    fn read_unix_ms() -> u64 {
+        UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+    }
+}
+
+pub type Group = GroupOn<Loopback>;
+
+pub struct GroupOn<M> {
+    /// The size in the configuration of nodes that start from now on.
+    pub size: usize,
+    pub options: StoreOptions,
+    pub storage_keys: StorageKeys,
+    /// What the nodes read as their member's witness. Reads wait while it is `None`.
+    pub witness: watch::Sender<Option<Witness>>,
+    pub history_settings: HistorySettings,
+    /// The `[scorer]` table of each node.
+    pub scorers: [ScorerConfig; MAX_NODE_COUNT],
+    nodes: Vec<Option<Store>>,
+    pub machines: M,
+    ca: CertifiedKey,
+    directory: TempDir,
+}
+
+impl<M: Machines> GroupOn<M> {
+    /// Prepares a group without starting it.
+    pub fn new(size: usize) -> Self {
+        let filter =
+            tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_test_writer()
+            .try_init();
+        let machines = M::create();
+        Self {
             size,
             storage_keys: create_storage_keys(),
             options: StoreOptions::default(),
@@ -171,12 +239,9 @@ impl Group {
             history_settings: HistorySettings::default(),
             scorers: Default::default(),
             nodes: vec![None; MAX_NODE_COUNT],
-            addresses: listeners
-                .iter()
-                .map(|listener| listener.local_addr().unwrap())
-                .collect(),
             ca: certificates::generate_ca("m00").unwrap(),
-            directory: TempDir::new().unwrap(),
+            directory: machines.create_directory(),
+            machines,
         }
     }
 
@@ -218,9 +283,9 @@ impl Group {
             scorer: self.scorers[node].clone(),
             local,
             peers: (0..self.size)
-                .map(|peer| (peer as u8, self.addresses[peer].to_string()))
+                .map(|peer| (peer as u8, self.machines.get_address(peer).to_string()))
                 .collect(),
-            listen: self.addresses[node],
+            listen: self.machines.get_address(node),
             data_directory: self.get_data_directory(node),
             storage_keys: self.storage_keys.clone(),
             runtime_directory: Some(self.directory.path().to_owned()),
@@ -234,39 +299,36 @@ impl Group {
     }
 
     pub fn start_node(&mut self, node: usize) {
-        let config = self.create_config(node);
-        let faults = config.faults.clone().unwrap();
-        self.nodes[node] = Some((self.start_store(config), faults));
+        self.nodes[node] = Some(self.start_store(self.create_config(node)));
     }
 
     pub fn start_store(&self, config: StoreConfig) -> Store {
-        let store = Store::start(config).unwrap();
+        self.connect_store(self.machines.start_store(config, &[]))
+    }
+
+    fn connect_store(&self, store: Store) -> Store {
         store.set_history_settings(self.history_settings);
         let witness = self.witness.clone();
         store.set_witness_source(Arc::new(move || {
             let mut receiver = witness.subscribe();
             Box::pin(async move { receiver.wait_for(Option::is_some).await.unwrap().unwrap() })
         }));
-        store.set_unix_clock(Arc::new(|| {
-            Some(UNIX_EPOCH.elapsed().ok()?.as_millis() as u64)
-        }));
+        store.set_unix_clock({
+            let read_unix_ms: fn() -> u64 = M::read_unix_ms;
+            Arc::new(move || Some(read_unix_ms()))
+        });
         store
     }
 
-    /// Stops a node without a handover. No clone of its store may remain.
-    /// Starts `node` with addresses at which nothing responds for the peers that are not `linked`.
+    /// Starts `node` so that it can dial only the peers that are `linked`.
     pub fn start_with_links(&self, node: usize, linked: &[usize]) -> Store {
-        static SILENT_LISTENER: std::sync::LazyLock<std::net::TcpListener> =
-            std::sync::LazyLock::new(|| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        let mut config = self.create_config(node);
-        for (peer, (_, address)) in config.peers.iter_mut().enumerate() {
-            if peer != node && !linked.contains(&peer) {
-                *address = SILENT_LISTENER.local_addr().unwrap().to_string();
-            }
-        }
-        self.start_store(config)
+        let unlinked_peers = (0..self.size).filter(|peer| *peer != node && !linked.contains(peer));
+        let store =
+            (self.machines).start_store(self.create_config(node), &Vec::from_iter(unlinked_peers));
+        self.connect_store(store)
     }
 
+    /// Stops a node without a handover. No clone of its store may remain.
     pub fn kill_node(&mut self, node: usize) {
         self.nodes[node] = None;
     }
@@ -276,27 +338,23 @@ impl Group {
     }
 
     pub fn set_partition(&self, node: usize, inbound: bool, outbound: bool) {
-        self.nodes[node]
-            .as_ref()
-            .unwrap()
-            .1
-            .set_partition(inbound, outbound);
+        self.machines.set_partition(node, inbound, outbound);
     }
 
     /// Delays each frame that `node` sends or receives.
     pub fn set_link_delay(&self, node: usize, delay: Duration) {
-        self.nodes[node].as_ref().unwrap().1.set_extra_delay(delay);
+        self.machines.set_link_delay(node, delay);
     }
 
     pub fn get_store(&self, node: usize) -> &Store {
-        &self.nodes[node].as_ref().unwrap().0
+        self.nodes[node].as_ref().unwrap()
     }
 
     pub fn list_running(&self) -> impl Iterator<Item = (usize, &Store)> {
         self.nodes
             .iter()
             .enumerate()
-            .filter_map(|(node, running)| Some((node, &running.as_ref()?.0)))
+            .filter_map(|(node, running)| Some((node, running.as_ref()?)))
     }
 
     pub async fn wait_until_ready(&self) {

@@ -5,9 +5,9 @@ use std::fs;
 use nilhaven_api::AuditAction;
 use nilhaven_store::HistoryError;
 
-use crate::audit::record_event;
-use crate::harness::{Group, wait_until};
-use crate::history::Member;
+use super::audit::record_event;
+use super::harness::{Group, apply, simulated_test, wait_until};
+use super::history::Member;
 
 fn count_quarantines(member: &Member) -> usize {
     let entries = (0..member.group.size)
@@ -16,7 +16,7 @@ fn count_quarantines(member: &Member) -> usize {
     names.filter(|name| name.starts_with("quarantine")).count()
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn old_copy_without_its_history_file_is_deleted() {
     let mut member = Member::start(3).await;
     // An earlier quarantine has taken the file.
@@ -30,7 +30,7 @@ async fn old_copy_without_its_history_file_is_deleted() {
     assert_eq!(count_quarantines(&member), 0);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn real_disk_with_only_an_audit_log_is_kept() {
     let mut member = Member {
         group: Group::start(3).await,

@@ -14,9 +14,9 @@ use nilhaven_store::{
     AuditKey, HistoryError, OwnDispute, Store, StoreError, Unavailability, Witness,
 };
 
-use crate::api_tokens::publish_witnesses_at_gate;
-use crate::harness::{Group, create_token, wait_until};
-use crate::history::Member;
+use super::api_tokens::publish_witnesses_at_gate;
+use super::harness::{Group, apply, create_token, simulated_test, wait_until};
+use super::history::Member;
 
 const FUTURE_S: i64 = 4_000_000_000;
 
@@ -59,7 +59,7 @@ async fn list_approved_actions(store: &Store) -> Vec<ApprovalAction> {
     approvals.map(|approval| approval.grant.action).collect()
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn entry_of_a_write_needs_three_copies_and_that_of_a_read_a_majority() {
     let mut group = Group::start(3).await;
     let leader = group.find_leader().await;
@@ -69,7 +69,7 @@ async fn entry_of_a_write_needs_three_copies_and_that_of_a_read_a_majority() {
     assert!(record_event(store, AuditAction::Retract).await.is_err());
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn restore_can_be_abandoned_while_one_of_three_nodes_is_down() {
     let mut member = Member::start(3).await;
     let leader = member.group.find_leader().await;
@@ -77,7 +77,7 @@ async fn restore_can_be_abandoned_while_one_of_three_nodes_is_down() {
         backup_id: "backup".to_owned(),
         version: 0,
     };
-    let reports = crate::harness::create_reports(10..11)
+    let reports = super::harness::create_reports(10..11)
         .into_iter()
         .map(Into::into)
         .collect();
@@ -95,7 +95,7 @@ async fn restore_can_be_abandoned_while_one_of_three_nodes_is_down() {
     assert!(!store.is_restore_unfinished());
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn store_that_is_behind_records_only_what_a_restore_needs() {
     let mut member = Member::start(1).await;
     member.replace_disks(true);
@@ -112,7 +112,7 @@ async fn store_that_is_behind_records_only_what_a_restore_needs() {
     assert_eq!(list_entries(store).await.len(), 1);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn old_disks_without_a_witness_record_no_search_and_no_write() {
     use AuditAction::{FlagDetails, Retract, Search};
     let mut member = Member::start(1).await;
@@ -130,7 +130,7 @@ async fn old_disks_without_a_witness_record_no_search_and_no_write() {
     assert_eq!(list_entries(store).await.len(), 1);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn repeated_grant_does_not_undo_its_withdrawal() {
     use ApprovalOutcome::{Applied, Replaced};
     let group = Group::start(1).await;
@@ -152,7 +152,7 @@ async fn repeated_grant_does_not_undo_its_withdrawal() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn withdrawal_is_acknowledged_only_with_a_witness() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -165,7 +165,7 @@ async fn withdrawal_is_acknowledged_only_with_a_witness() {
     assert!(is_unpublished, "{result:?}");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn own_dispute_is_acknowledged_only_with_a_witness() {
     let group = Group::start(1).await;
     let (store, token, rng) = (group.get_store(0), create_token(1), &mut rand::rng());
@@ -181,7 +181,7 @@ async fn own_dispute_is_acknowledged_only_with_a_witness() {
     assert_ne!(*group.witness.borrow(), Some(Witness::default()));
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn old_disks_revive_no_approval_before_or_after_an_accepted_loss() {
     use ApprovalAction::{AcceptLoss, Export, Purge};
     let mut member = Member::start(1).await;
@@ -211,7 +211,7 @@ async fn old_disks_revive_no_approval_before_or_after_an_accepted_loss() {
     assert_eq!(list_approved_actions(store).await, [AcceptLoss]);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn inherited_approval_is_unverified_without_the_aggregators() {
     let mut member = Member::start(1).await;
     (set_approval(member.group.get_store(0), ApprovalAction::Export, FUTURE_S).await).unwrap();
@@ -226,7 +226,7 @@ async fn inherited_approval_is_unverified_without_the_aggregators() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn read_without_a_lease_of_the_fence_is_unverified() {
     let member = Member::start(1).await;
     let store = member.group.get_store(0);
@@ -251,7 +251,7 @@ async fn read_without_a_lease_of_the_fence_is_unverified() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 #[should_panic(expected = "a current store lacks the entry")]
 async fn known_issue_old_disks_lack_the_entry_of_a_read_and_are_not_behind() {
     let mut member = Member::start(1).await;
@@ -273,7 +273,7 @@ async fn known_issue_old_disks_lack_the_entry_of_a_read_and_are_not_behind() {
 }
 
 /// See journal/bugs/grant-at-old-store-is-lost.md.
-#[tokio::test]
+#[apply(simulated_test)]
 #[should_panic(expected = "the acknowledged grant is lost")]
 async fn known_issue_grant_at_a_store_that_is_behind_is_lost_when_the_real_disk_returns() {
     let mut member = Member::start(1).await;
@@ -296,13 +296,13 @@ async fn known_issue_grant_at_a_store_that_is_behind_is_lost_when_the_real_disk_
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn entry_is_not_backdated_while_the_time_is_in_doubt() {
     const NOW_MS: i64 = 1_900_000_000_000;
     const LAGGING_MS: i64 = NOW_MS - 7_200_000;
     let group = Group::start(1).await;
     let store = group.get_store(0);
-    crate::clock_errors::set_time(store, LAGGING_MS);
+    super::clock_errors::set_time(store, LAGGING_MS);
     for (latest_ms, expected_minute) in [(NOW_MS, Some(NOW_MS / 60_000)), (i64::MAX, None)] {
         store.set_time_range_source(Arc::new(move || Some(LAGGING_MS..=latest_ms)));
         store.refresh_time();

@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 
-use crate::harness::{Group, create_reports, look_up};
+use super::harness::{Group, create_reports, look_up};
 
 const CLIENT_COUNT: usize = 4;
 
@@ -238,7 +238,7 @@ async fn run_random_faults(size: usize) {
     // Abandoned writes end within the request timeout, which equals the lease duration.
     sleep(LEASE_DURATION).await;
     group.wait_until_ready().await;
-    crate::harness::save_with_retries(group.get_store(0), create_reports(u64::MAX - 1..u64::MAX))
+    super::harness::save_with_retries(group.get_store(0), create_reports(u64::MAX - 1..u64::MAX))
         .await;
     let history = history.into_inner();
     check_final_state(&group, &history).await;

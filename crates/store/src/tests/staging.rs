@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use nilhaven_store::{BUCKET_COUNT, LogPosition, RetractOutcome, SaveOutcome, Store, StoreError};
 
-use crate::harness::{
-    Group, create_report, create_reports, create_token, save_with_retries, wait_for_lookup,
+use super::harness::{
+    Group, apply, create_report, create_reports, create_token, save_with_retries, simulated_test,
+    wait_for_lookup,
 };
-use crate::publishing::find_publisher;
-use crate::scoring::{create_config, start_constant_service, start_group_with_service};
+use super::publishing::find_publisher;
+use super::scoring::{create_config, start_constant_service, start_group_with_service};
 
 /// The first reports of an import, which go through the delta.
 const UNHIDDEN_COUNT: usize = 512;
@@ -53,7 +54,7 @@ async fn count_changes(store: &Store) -> usize {
         .len()
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn staged_reports_count_exactly_when_a_shard_or_the_delta_has_them() {
     let mut group = Group::start(3).await;
     let store = find_publisher(&group).await;
@@ -101,7 +102,7 @@ async fn staged_reports_count_exactly_when_a_shard_or_the_delta_has_them() {
     assert_eq!(count_flagged(store, 0..4000).await, published_count);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn small_import_and_one_without_shards_need_no_rebuild() {
     let group = Group::start(1).await;
     let store = find_publisher(&group).await;
@@ -112,7 +113,7 @@ async fn small_import_and_one_without_shards_need_no_rebuild() {
     assert_eq!(count_flagged(store, 0..2300).await, 2300);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn acknowledged_writes_apply_at_once_to_staged_reports() {
     let group = Group::start(1).await;
     let store = find_publisher(&group).await;
@@ -143,7 +144,7 @@ async fn acknowledged_writes_apply_at_once_to_staged_reports() {
     assert_eq!(wait_for_lookup(store, 902).await, 0);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn staged_revision_of_a_saved_report_is_never_hidden() {
     let group = Group::start(1).await;
     let store = find_publisher(&group).await;
@@ -156,7 +157,7 @@ async fn staged_revision_of_a_saved_report_is_never_hidden() {
     assert_eq!(count_flagged(store, 5001..5003).await, 2);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn commit_fails_if_old_disks_lack_a_staged_batch() {
     let mut group = Group::start(1).await;
     group.kill_all();
@@ -177,7 +178,7 @@ async fn commit_fails_if_old_disks_lack_a_staged_batch() {
     assert!(store.commit_staged_reports(later_positions).await.unwrap());
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn abandoned_import_is_committed() {
     let mut group = Group::new(1);
     group.options.staging_idle_timeout_ms = 500;
@@ -190,7 +191,7 @@ async fn abandoned_import_is_committed() {
     assert_eq!(count_flagged(store, 0..1000).await, 1000);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn commit_of_an_abandoned_import_passes_the_write_gate_until_it_has_finished() {
     let mut group = Group::new(1);
     group.options.staging_idle_timeout_ms = 500;
@@ -204,13 +205,13 @@ async fn commit_of_an_abandoned_import_passes_the_write_gate_until_it_has_finish
         Box::pin(async { true })
     }));
     // No shard is rebuilt, so the commit stays unfinished.
-    crate::harness::wait_until("two writes have reached the gate", || {
+    super::harness::wait_until("two writes have reached the gate", || {
         gate_count.load(Ordering::SeqCst) >= 2
     })
     .await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn staging_pauses_before_the_delta_overflows() {
     let group = Group::start(1).await;
     let store = find_publisher(&group).await;

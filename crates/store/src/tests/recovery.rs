@@ -7,7 +7,9 @@ use std::time::Duration;
 use nilhaven_store::{LEASE_DURATION, Role, SaveOutcome, StoreError};
 use tokio::time::sleep;
 
-use crate::harness::{Group, create_reports, look_up, save_with_retries, wait_until};
+use super::harness::{
+    Group, apply, create_reports, look_up, save_with_retries, simulated_test, wait_until,
+};
 
 /// Asserts that each node serves `token_number` from its first answer on.
 async fn assert_never_missing(group: &Group, token_number: u64) {
@@ -25,7 +27,7 @@ async fn assert_never_missing(group: &Group, token_number: u64) {
     .await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn three_nodes_acknowledge_nothing_with_one_down_but_keep_serving() {
     let mut group = Group::new(3);
     group.options.request_timeout_ms = 1_000;
@@ -68,7 +70,7 @@ async fn three_nodes_acknowledge_nothing_with_one_down_but_keep_serving() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn five_nodes_save_with_two_down_and_readmit_an_old_and_an_empty_disk() {
     let mut group = Group::start(5).await;
     let leader = group.find_leader().await;
@@ -104,7 +106,7 @@ async fn five_nodes_save_with_two_down_and_readmit_an_old_and_an_empty_disk() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn group_restart_waits_for_the_only_good_copy() {
     let mut group = Group::start(3).await;
     group.kill_all();
@@ -131,7 +133,7 @@ async fn group_restart_waits_for_the_only_good_copy() {
     assert_never_missing(&group, 9).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn running_minority_is_frozen_when_the_majority_restarts() {
     let mut group = Group::start(5).await;
     save_with_retries(group.get_store(0), create_reports(0..10)).await;
@@ -149,7 +151,7 @@ async fn running_minority_is_frozen_when_the_majority_restarts() {
     group.wait_for_report_count(10, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn old_disk_with_an_abandoned_entry_is_discarded() {
     let mut group = Group::new(3);
     group.options.request_timeout_ms = 1_000;
@@ -186,7 +188,7 @@ async fn old_disk_with_an_abandoned_entry_is_discarded() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn isolated_leader_loses_its_lease() {
     let group = Group::start(5).await;
     let leader = group.find_leader().await;
@@ -198,7 +200,7 @@ async fn isolated_leader_loses_its_lease() {
     assert_never_missing(&group, 0).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn leader_that_cannot_receive_is_replaced() {
     let group = Group::start(5).await;
     let leader = group.find_leader().await;
@@ -240,7 +242,7 @@ async fn leader_hands_over_before_it_shuts_down() {
     save_with_retries(group.get_store((leader + 1) % 5), create_reports(1..2)).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn empty_node_receives_a_snapshot_after_the_log_is_purged() {
     let mut group = Group::new(3);
     group.options.retained_log_bytes = 10_000;
@@ -295,7 +297,7 @@ fn corrupt_files(directory: &Path) {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn corrupt_node_refetches_its_data() {
     let mut group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..100)).await;
@@ -317,7 +319,7 @@ async fn corrupt_node_refetches_its_data() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn group_with_every_copy_corrupt_refuses_to_serve() {
     let mut group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..100)).await;
@@ -405,7 +407,7 @@ async fn node_outside_the_configured_group_cannot_connect() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn normalization_version_is_recorded_while_a_node_is_down() {
     let mut group = Group::start(3).await;
     let follower = (group.find_leader().await + 1) % 3;
@@ -415,7 +417,7 @@ async fn normalization_version_is_recorded_while_a_node_is_down() {
     assert_eq!(store.get_normalization_version().await.unwrap(), 3);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn empty_node_with_another_fingerprint_key_does_not_join() {
     let mut group = Group::start(3).await;
     group.kill_node(0);
@@ -424,7 +426,7 @@ async fn empty_node_with_another_fingerprint_key_does_not_join() {
     let foreign_key = nilhaven_crypto::FingerprintKey::from_bytes([99; 32]);
     config.storage_keys = nilhaven_crypto::storage::StorageKeys::new(foreign_key);
     let foreign = group.start_store(config);
-    crate::harness::wait_until("every node has noticed the other key", || {
+    super::harness::wait_until("every node has noticed the other key", || {
         foreign.list_foreign_peers() == [1, 2]
             && (group.list_running()).all(|(_, store)| store.list_foreign_peers() == [0])
     })

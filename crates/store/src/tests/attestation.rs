@@ -1,12 +1,15 @@
 //! Generations that start while nodes are missing.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nilhaven_store::StoreConfig;
+use tokio::time::Instant;
 
-use crate::harness::{Group, create_reports, look_up, save_with_retries, wait_until};
+use super::harness::{
+    Group, apply, create_reports, look_up, save_with_retries, simulated_test, wait_until,
+};
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn three_restarted_nodes_of_five_save_and_the_isolated_leader_rejoins() {
     let mut group = Group::start(5).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
@@ -30,7 +33,7 @@ async fn three_restarted_nodes_of_five_save_and_the_isolated_leader_rejoins() {
     group.wait_for_report_count(1, 1).await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn marker_is_superseded_once_the_node_has_voted_on_another_machine() {
     let mut group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
@@ -57,7 +60,7 @@ async fn marker_is_superseded_once_the_node_has_voted_on_another_machine() {
 /// The links of five nodes. Even through a sibling, node 0 reaches only nodes 1 and 2.
 const LINKS: [&[usize]; 5] = [&[1], &[0, 2], &[1, 3, 4], &[2, 4], &[2, 3]];
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn attested_majority_recovers_although_the_lowest_node_reaches_only_two_of_them() {
     let mut group = Group::start(5).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
@@ -95,7 +98,7 @@ async fn replacement_votes_again_after_the_replaced_machine_has_run() {
 }
 
 /// Two coordinators that act at once make each other's attempt fail.
-#[tokio::test]
+#[apply(simulated_test)]
 async fn takeover_waits_from_when_a_recovery_becomes_possible() {
     let mut group = Group::start(5).await;
     group.kill_all();

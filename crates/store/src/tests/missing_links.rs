@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use crate::harness::{Group, create_reports, save_with_retries, wait_until};
+use super::harness::{Group, apply, create_reports, save_with_retries, simulated_test, wait_until};
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn saves_succeed_while_the_only_node_with_all_siblings_lacks_the_relays() {
     let mut group = Group::start(3).await;
     group.kill_node(2);
@@ -23,7 +23,7 @@ async fn saves_succeed_while_the_only_node_with_all_siblings_lacks_the_relays() 
     assert!(result.is_ok(), "no save is acknowledged");
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn both_ends_of_a_missing_link_save_and_read() {
     for size in [3, 5] {
         let mut group = Group::start(size).await;

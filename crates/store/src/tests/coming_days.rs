@@ -7,10 +7,10 @@ use futures::FutureExt;
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{BUCKET_COUNT, Store, StoreError};
 
-use crate::clock_errors::{DAY_MS, set_time};
-use crate::harness::{
-    Group, create_report, create_reports, create_token, look_up, look_up_level_at,
-    save_with_retries, wait_until,
+use super::clock_errors::{DAY_MS, set_time};
+use super::harness::{
+    Group, apply, create_report, create_reports, create_token, look_up, look_up_level_at,
+    save_with_retries, simulated_test, wait_until,
 };
 
 /// Sets the time, and waits until the leader schedules reports.
@@ -37,7 +37,7 @@ async fn build_shard(store: &Store, first_day: u32) -> [[u8; 4]; 3] {
     })
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn shard_has_the_levels_of_each_midnight_and_lookups_those_of_each_millisecond() {
     let mut group = Group::new(1);
     group.scorers[0] = ScorerConfig::ReportCount {
@@ -84,7 +84,7 @@ async fn shard_has_the_levels_of_each_midnight_and_lookups_those_of_each_millise
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn level_decays_at_midnight_in_lookups_and_shards_alike() {
     let mut group = Group::new(1);
     group.scorers[0] = ScorerConfig::RecencyDecay {
@@ -114,7 +114,7 @@ async fn level_decays_at_midnight_in_lookups_and_shards_alike() {
     }
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn shard_of_an_earlier_day_is_outdated_once_a_rotation_should_have_replaced_it() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -142,7 +142,7 @@ async fn shard_of_an_earlier_day_is_outdated_once_a_rotation_should_have_replace
     assert_eq!(store.read_changes(0).await.unwrap().unix_days, 13..=16);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn batch_selects_the_time_only_while_the_store_agrees() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
@@ -210,7 +210,7 @@ async fn observe_backlog(
     (observations, changes.map(|changes| changes.len()))
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn backlog_at_midnight_stops_neither_lookups_nor_publishing_and_adds_no_change() {
     assert_eq!(
         observe_backlog(DAY_MS, 20_000).await,
@@ -218,7 +218,7 @@ async fn backlog_at_midnight_stops_neither_lookups_nor_publishing_and_adds_no_ch
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn backlog_at_another_time_stops_only_publishing() {
     assert_eq!(
         observe_backlog(DAY_MS / 2, 20_000).await,
@@ -226,7 +226,7 @@ async fn backlog_at_another_time_stops_only_publishing() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn backlog_beyond_the_look_ahead_stops_publishing_at_once_and_lookups_after_three_seconds() {
     assert_eq!(observe_backlog(9 * DAY_MS, 1).await.0, [(Some(1), false)]);
     assert_eq!(observe_backlog(9 * DAY_MS, 3_001).await.0, [(None, false)]);

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use nilhaven_store::{StoreError, Unavailability};
 
-use crate::harness::*;
+use super::harness::*;
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn purge_takes_only_reports_that_are_expired_and_before_the_limit() {
     let mut group = Group::new(1);
     group.options.request_timeout_ms = 30_000;
@@ -51,7 +51,7 @@ async fn purge_takes_only_reports_that_are_expired_and_before_the_limit() {
     .await;
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn repeated_purge_is_acknowledged_only_with_a_witness_of_its_first_attempt() {
     let group = Group::start(1).await;
     let store = group.get_store(0);

@@ -7,7 +7,9 @@ use nilhaven_api::{
 use nilhaven_api::{OutcomeRecord, StatisticsRow, Verdict};
 use nilhaven_store::{AuditKey, SaveOutcome, Store};
 
-use crate::harness::{Group, create_report, create_token, save_with_retries};
+use super::harness::{
+    Group, apply, create_report, create_token, save_with_retries, simulated_test,
+};
 
 async fn record_entry(store: &Store, caller: &str) {
     let event = AuditEvent {
@@ -29,7 +31,7 @@ async fn read_entries(store: &Store) -> Vec<AuditEntry> {
     page.unwrap().entries
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn audit_entry_is_restored_once_through_any_number_of_logs() {
     let groups = [
         Group::start(1).await,
@@ -81,7 +83,7 @@ async fn audit_entry_is_restored_once_through_any_number_of_logs() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn original_save_of_an_amended_report_is_a_duplicate_after_a_restore() {
     let groups = [Group::start(1).await, Group::start(1).await];
     let [source, destination] = groups.each_ref().map(|group| group.get_store(0));
@@ -104,7 +106,7 @@ async fn original_save_of_an_amended_report_is_a_duplicate_after_a_restore() {
     assert_eq!(outcomes, [SaveOutcome::Duplicate, SaveOutcome::Conflict]);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn details_have_the_token_of_a_canonical_form_that_an_upgrade_has_added() {
     let group = Group::start(1).await;
     let device = Identifier::new(IdentifierType::Device, "00008030-001A2B3C4D5E0001");
@@ -123,7 +125,7 @@ async fn details_have_the_token_of_a_canonical_form_that_an_upgrade_has_added() 
     assert_eq!(details.unwrap()[0], [(canonical, create_token(2))]);
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn restored_outcome_conflicts_only_with_the_same_revision() {
     let group = Group::start(1).await;
     let create_row = |(outcome, revision)| {

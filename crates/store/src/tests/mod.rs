@@ -1,4 +1,4 @@
-//! Tests of whole groups, through the public API.
+//! Tests of whole groups, through the public API. Those that need no socket or thread run in virtual time.
 
 mod api_tokens;
 mod attestation;
@@ -10,7 +10,7 @@ mod coming_days;
 mod disputes;
 mod erasure;
 mod handover;
-mod harness;
+pub(crate) mod harness;
 mod history;
 mod missing_links;
 mod publishing;

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use nilhaven_api::{OutcomeRecord, PaymentOutcome, StatisticsRow, Verdict};
 
-use crate::harness::{Group, create_reports, save_with_retries, wait_until};
+use super::harness::{Group, apply, create_reports, save_with_retries, simulated_test, wait_until};
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn pages_from_any_node_have_every_change_until_the_log_is_purged() {
     let group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..10)).await;
@@ -58,7 +58,7 @@ async fn pages_from_any_node_have_every_change_until_the_log_is_purged() {
     );
 }
 
-#[tokio::test]
+#[apply(simulated_test)]
 async fn page_has_changed_outcomes_and_no_repeated_save() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
