@@ -1,5 +1,7 @@
 # `--changes-since` listed an unchanged customer as new, and then omitted new ones
 
+This describes 0.7.0. The `row_key` of [the mapping file](../design/import-mapping-file.md) has since replaced the guess.
+
 **Found by** the independent tester of files, a model, and the omissions by a [review](../measurements/review-of-open-bugs-in-0.7.0.md), before any release had this comparison. It is fixed only in part.
 
 **How it showed.** Only the `last_payment` of one flagged customer among 201 changed, and the row was listed as new.

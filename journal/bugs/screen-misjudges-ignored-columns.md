@@ -1,5 +1,7 @@
 # `screen` ignored a single address, and took tax numbers for phone numbers
 
+This describes 0.7.0. [The mapping file](../design/import-mapping-file.md) has since replaced these guesses, and closed all cases below but the last.
+
 **Found by** independent testers of files, all models.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # One mapping for each imported file
 
+The rule for columns was replaced by [the mapping file](import-mapping-file.md). Those for the header and devices still hold.
+
 **Problem.** With `IBAN` beside `Counterparty IBAN`, release 0.5.0 reported the payer, left the payee `clear`, and exited with 0. With `device` beside `device_fingerprint`, it reported `Firefox`.
 It also ranked header rows and took the best, and had a separate rule for each kind of text that testers had got into a device column: totals, footers, names and unknown headers.
 

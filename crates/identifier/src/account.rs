@@ -9,6 +9,8 @@ use crate::{
 
 const SORT_CODE_DIGITS: usize = 6;
 const UK_ACCOUNT_DIGITS: usize = 8;
+/// Width of the reference of a Bacs payment.
+const MAX_ROLL_NUMBER_LENGTH: usize = 18;
 const ROUTING_DIGITS: usize = 9;
 /// Width of the account field of an ACH entry.
 const MAX_US_ACCOUNT_LENGTH: usize = 17;
@@ -54,7 +56,60 @@ pub(crate) fn normalize_iban(value: &str) -> Result<NormalizedIdentifier, Invali
     Ok(NormalizedIdentifier::new(IdentifierType::Iban, &compact))
 }
 
+/// Splits a spelling of a UK account at the word `roll`.
+fn split_roll_number(value: &str) -> Option<(&str, &str)> {
+    let start = value.find(['r', 'R'])?;
+    Some((
+        &value[..start],
+        strip_prefix_ignoring_case(&value[start..], "roll ")?,
+    ))
+}
+
+impl NormalizedIdentifier {
+    /// Returns the building society's own account, if this is a `uk_account` with a roll number.
+    pub fn strip_roll_number(&self) -> Option<Self> {
+        let (account, _) = split_roll_number(self.value())
+            .filter(|_| self.identifier_type() == IdentifierType::UkAccount)?;
+        Some(Self::new(IdentifierType::UkAccount, account.trim_end()))
+    }
+}
+
+/// The customers of a building society can share one account, and differ only in their roll numbers.
+fn normalize_roll_account(
+    account: &str,
+    roll_number: &str,
+) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    let account = normalize_uk_account(account)?;
+    crate::placeholders::check_not_shared(&account)?;
+    if is_floating_point_number(roll_number) {
+        return Err(InvalidIdentifier::SpreadsheetNumber);
+    }
+    let groups = Vec::from_iter(split_groups(roll_number, &[' ', '-', '.', '/']));
+    let compact = groups.concat().to_ascii_uppercase();
+    // A label such as `no` or `number` must not join the number.
+    let has_label = groups.first().is_some_and(|group| {
+        ["no", "nr", "num", "number", "ref"].contains(&&*group.to_ascii_lowercase())
+    });
+    let number = compact.trim_start_matches('0');
+    if has_label
+        || number.len() > MAX_ROLL_NUMBER_LENGTH
+        || !number.bytes().all(|byte| byte.is_ascii_alphanumeric())
+        || !number.contains(|c: char| c.is_ascii_digit())
+        || number.contains("XXX")
+    {
+        return Err(InvalidIdentifier::RollNumberLayout);
+    }
+    let canonical = format!("{} roll {number}", account.value());
+    Ok(NormalizedIdentifier::new(
+        IdentifierType::UkAccount,
+        &canonical,
+    ))
+}
+
 pub(crate) fn normalize_uk_account(value: &str) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    if let Some((account, roll_number)) = split_roll_number(value) {
+        return normalize_roll_account(account, roll_number);
+    }
     check_parts_are_integers(value)?;
     let groups: Vec<&str> = split_groups(value, &[' ', '-', '.', '/', ',', ':']).collect();
     if !groups.iter().all(|group| is_digits(group)) {
@@ -197,8 +252,37 @@ pub(crate) fn check_single_us_account(
     check_no_decimal_places(spelling, ROUTING_DIGITS)
 }
 
+/// Rejects a `spelling` of a US account that has a check's serial number, as a MICR line does.
+pub(crate) fn check_no_check_number(spelling: &str) -> Result<(), InvalidIdentifier> {
+    /// Shorter parts are groups of one number.
+    const MIN_ACCOUNT_DIGITS: usize = 6;
+    /// A shorter part is the suffix of a credit union's account.
+    const MIN_CHECK_DIGITS: usize = 3;
+    let account = &spelling[find_account_start(spelling, ROUTING_DIGITS)..];
+    // Scanners write the on-us symbol as one of these letters.
+    let parts = Vec::from_iter(split_groups(
+        account.trim_matches(['"', '\'']),
+        &[' ', '/', ',', 'c', 'o', 'u', 'C', 'O', 'U'],
+    ));
+    let has_digits = |part: &str, min_count| is_digits(part) && part.len() >= min_count;
+    match parts[..] {
+        [first, second]
+            if has_digits(first, MIN_ACCOUNT_DIGITS) && has_digits(second, MIN_CHECK_DIGITS)
+                || has_digits(first, MIN_CHECK_DIGITS)
+                    && has_digits(second, MIN_ACCOUNT_DIGITS) =>
+        {
+            Err(InvalidIdentifier::CheckNumber)
+        }
+        [only] if has_digits(only, MIN_ACCOUNT_DIGITS) && account.ends_with('c') => {
+            Err(InvalidIdentifier::CheckNumber)
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Rejects a `spelling` of a UK account that ends with its sort code, or with decimal places.
 pub(crate) fn check_unaltered_uk_account(spelling: &str) -> Result<(), InvalidIdentifier> {
+    let spelling = split_roll_number(spelling).map_or(spelling, |(account, _)| account);
     let group_lengths = spelling.split(|c: char| !c.is_ascii_digit()).map(str::len);
     if group_lengths.filter(|&length| length > 0).eq([6, 2, 2, 2]) {
         return Err(InvalidIdentifier::UkAccountLayout);

@@ -75,6 +75,14 @@ pub enum InvalidIdentifier {
         "expected a 6-digit sort code, a separator and an account number of 6 to 8 digits, or 14 digits without a separator"
     )]
     UkAccountLayout,
+    #[error(
+        "expected the word roll, then only the unmasked roll number, of up to 18 letters and digits"
+    )]
+    RollNumberLayout,
+    #[error(
+        "the account number may include a check's serial number or on-us symbol; remove them, or if it is all one number, its spaces and slashes"
+    )]
+    CheckNumber,
     #[error("expected a 9-digit routing number, then an account number of up to 17 characters")]
     UsAccountLayout,
     #[error("the routing number fails the ABA checksum")]

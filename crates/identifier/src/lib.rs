@@ -216,6 +216,7 @@ fn check_latest_rules(
             masks::check_unmasked_mobile_number(value)?;
             masks::check_unmasked_address(folded, value)
         }
+        IdentifierType::UsAccount => account::check_no_check_number(folded),
         IdentifierType::InAccount => masks::check_unmasked_ifsc(value),
         IdentifierType::Device => {
             device_text::check_no_remains(value)?;

@@ -9,7 +9,7 @@ use nilhaven_api::StagedPosition;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AtomicFile, ImportError, ImportJob, ImportSummary, ReadOptions, output::write_json_line,
+    AtomicFile, ImportError, ImportJob, ImportSummary, ReportReader, output::write_json_line,
 };
 
 const CHECKPOINT_VERSION: u32 = 3;
@@ -35,10 +35,10 @@ impl Checkpoint {
     /// else one at the start.
     pub fn load(
         job: &ImportJob,
-        options: &ReadOptions,
+        reader: &ReportReader,
         store_id: Option<&str>,
     ) -> Result<Self, ImportError> {
-        let fingerprint = compute_fingerprint(job, options, store_id)?;
+        let fingerprint = compute_fingerprint(job, reader, store_id)?;
         let get_length = |path| fs::metadata(path).map_or(0, |metadata| metadata.len());
         let saved = (fs::read(&job.checkpoint_path).ok())
             .and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok())
@@ -68,7 +68,7 @@ impl Checkpoint {
 
 fn compute_fingerprint(
     job: &ImportJob,
-    options: &ReadOptions,
+    reader: &ReportReader,
     store_id: Option<&str>,
 ) -> Result<String, ImportError> {
     let mut hasher = blake3::Hasher::new_derive_key("nilhaven import checkpoint v1");
@@ -76,7 +76,12 @@ fn compute_fingerprint(
     hasher.update(
         format!(
             "{:?}",
-            (&job.destination, &job.rejected_path, options, store_id)
+            (
+                &job.destination,
+                &job.rejected_path,
+                &reader.options,
+                store_id
+            )
         )
         .as_bytes(),
     );
@@ -84,9 +89,7 @@ fn compute_fingerprint(
         // The rows before an ordinary import's checkpoint were in the lost store.
         hasher.update(b"rebuild");
     }
-    fs::File::open(&job.input_path)
-        .and_then(|file| hasher.update_reader(file).map(drop))
-        .map_err(ImportError::for_file(&job.input_path))?;
+    reader.input.hash_content(&mut hasher)?;
     Ok(hasher.finalize().to_hex().to_string())
 }
 

@@ -40,10 +40,10 @@ pub enum ImportError {
     JsonArray,
     #[error("the input is a backup; load it with `nilhaven restore`")]
     InputIsBackup,
-    #[error(
-        "no header in the first {row_count} rows: expected the columns type and value, or columns named after identifier types; map other names with --column FIELD=NAME, or pass --type for a list of one identifier per line"
-    )]
-    HeaderNotFound { row_count: usize },
+    #[error("the file has no header and no rows; check --header-line, --delimiter and --format")]
+    HeaderNotFound,
+    #[error("{0}")]
+    UndecidedColumns(Box<crate::MappingDraft>),
     #[error("header on line {line}: {cause}")]
     InvalidHeader { line: u64, cause: String },
     #[error(
@@ -165,6 +165,8 @@ pub enum ImportError {
     ScreeningStalled { timeout_s: u64, cause: String },
     #[error("line {line} of {} is not part of a file that `nilhaven screen` has written as --output", path.display())]
     NotScreeningResult { path: PathBuf, line: u64 },
+    #[error("{} lacks the column {column:?} of row_key; screen once without --changes-since", path.display())]
+    RowKeyMissing { path: PathBuf, column: String },
     #[error(transparent)]
     Client(#[from] ClientError),
 }

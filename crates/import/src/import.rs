@@ -147,9 +147,7 @@ pub async fn import_file(
     let mut uploader = Uploader::connect(client, job.is_rebuild).await?;
     let options = reader.options.clone();
     let store = uploader.identify_store().await?;
-    let mut checkpoint = Checkpoint::load(job, &options, Some(&store.id))?;
-    // The checkpoint must have the hash of the content that `reader` has checked.
-    reader.input.check_unchanged()?;
+    let mut checkpoint = Checkpoint::load(job, &reader, Some(&store.id))?;
     // A store that is being rebuilt publishes nothing, so it has no use for staging.
     if !job.is_rebuild {
         uploader.enable_staging(checkpoint.staged_positions.clone());

@@ -44,9 +44,10 @@ pub use export::{ExportSummary, export_reports};
 pub use import::{ImportJob, ImportSummary, import_file};
 pub use output::AtomicFile;
 pub use read::{
-    CategoryLabel, ColumnMapping, DateOrder, DecimalSeparator, DevicePattern, DroppedCell, Field,
-    Format, IdentifierReader, ParsedReport, ReadOptions, Rejection, ReportReader, SkippedRows,
-    parse_category, parse_timestamp,
+    CategoryLabel, ColumnMapping, ColumnRule, DateOrder, DecimalSeparator, DevicePattern,
+    DroppedCell, Field, Format, IdentifierReader, MappingDraft, ParsedReport, ReadOptions,
+    Rejection, ReportReader, SkippedRows, parse_category, parse_delimiter, parse_time_zone,
+    parse_timestamp,
 };
 pub use restore::{BackupSource, RestoreSummary, restore_backup};
 pub use screen::{ScreenJob, ScreenProgress, ScreenSummary, screen_file};

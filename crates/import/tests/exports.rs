@@ -52,7 +52,8 @@ const FIRST_EMAIL: &[&str] = &["a@example.com"];
 #[test]
 fn a_stray_quote_moves_no_identifier_to_another_report() {
     assert_result(&load_sample("quote.tsv"), &[], &["quote"]);
-    let same_line = "note\temail\titem\tanalyst\n\"urgent\ta@example.com\tTV 55\"\tb@example.com\n";
+    let same_line =
+        "note\temail\titem name\tanalyst\n\"urgent\ta@example.com\tTV 55\"\tb@example.com\n";
     assert_result(same_line, &[], &["quote"]);
     let quoted_note = "report_id,note,email\nc1,\"called\nthen, wrote\",a@example.com\n";
     assert_result(quoted_note, FIRST_EMAIL, &[]);
@@ -289,7 +290,7 @@ fn a_list_needs_a_type_and_no_header() {
     ] {
         let result = read_content(content, identifier_type);
         assert!(
-            matches!(result, Err(ImportError::HeaderNotFound { .. })),
+            matches!(result, Err(ImportError::UndecidedColumns(_))),
             "{content}"
         );
     }

@@ -245,9 +245,9 @@ fn an_unusable_file_is_an_error_that_names_the_cause() {
             include_str!("data/backup-v1.jsonl").to_owned(),
             "nilhaven restore",
         ),
-        ("a,b\n1,2".to_owned(), "no header"),
-        (HEADER.replace("category", "kind"), "no category column"),
-        (format!("{HEADER},Report ID"), "report_id occurs twice"),
+        ("a,b\n1,2".to_owned(), r#"decision: "a", "b""#),
+        (HEADER.replace("category", "note"), "no category column"),
+        (format!("{HEADER},Report ID"), "its field occurs twice"),
         (
             format!("{HEADER}\n\"{}", "x".repeat(300_000)),
             "line 2 exceeds",

@@ -49,7 +49,7 @@ fn an_account_may_have_two_columns() {
 #[test]
 fn a_column_that_earlier_releases_ignored_needs_a_mapping() {
     let read = |mappings| read_identifiers("CPF,device", &["52998224725,d-17"], mappings);
-    assert!(read(&[]).unwrap_err().contains(r#"--column cpf="CPF""#));
+    assert!(read(&[]).unwrap_err().contains(r#"decision: "CPF""#));
     assert_eq!(read(&["ignore=CPF"]).unwrap(), ["device:d-17"]);
     assert_eq!(read(&["cpf=CPF"]).unwrap().len(), 2);
 }
@@ -57,5 +57,5 @@ fn a_column_that_earlier_releases_ignored_needs_a_mapping() {
 #[test]
 fn a_second_column_of_tax_ids_stops_the_import() {
     let result = read_identifiers("CPF,Recebedor", &["52998224725,01234567890"], &[]);
-    assert!(result.unwrap_err().contains("several columns"));
+    assert!(result.unwrap_err().contains(r#"decision: "Recebedor""#));
 }

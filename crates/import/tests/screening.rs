@@ -115,6 +115,7 @@ struct Fixture {
     node: Arc<Mutex<Node>>,
     client: Client,
     job: ScreenJob,
+    options: ReadOptions,
     directory: TempDir,
 }
 
@@ -153,6 +154,7 @@ impl Fixture {
             node,
             client: Client::new(config).unwrap(),
             job,
+            options: ReadOptions::default(),
             directory,
         }
     }
@@ -162,7 +164,7 @@ impl Fixture {
     }
 
     async fn screen(&self) -> Result<ScreenSummary, ImportError> {
-        let reader = IdentifierReader::open(&self.job.input_path, ReadOptions::default())?;
+        let reader = IdentifierReader::open(&self.job.input_path, self.options.clone())?;
         screen_file(&self.client, reader, &self.job, |_| {}).await
     }
 
@@ -397,13 +399,21 @@ async fn a_screening_without_progress_ends_with_its_cause() {
 }
 
 /// Screens both inputs, and returns the first input cell of each changed row.
-async fn list_changed_customers(earlier_rows: &str, later_rows: &str) -> Vec<String> {
+async fn list_changed_customers(
+    earlier_rows: &str,
+    later_rows: &str,
+    row_key: &[&str],
+) -> Vec<String> {
     let format_input = |rows: &str| {
         let rows = rows.replace(' ', "\n").replace("MULE", "mule@bank.example");
         format!("customer,email,balance\n{rows}\n")
     };
     let mut fixture =
         Fixture::start(&format_input(earlier_rows), &[("mule@bank.example", 1)]).await;
+    fixture
+        .options
+        .apply_mapping(&format!("row_key = {row_key:?}"))
+        .unwrap();
     fixture.screen().await.unwrap();
     fs::write(&fixture.job.input_path, format_input(later_rows)).unwrap();
     fixture.job.comparison_paths = Some((
@@ -420,7 +430,7 @@ async fn list_changed_customers(earlier_rows: &str, later_rows: &str) -> Vec<Str
 }
 
 #[tokio::test]
-async fn rows_with_one_key_are_told_apart_by_their_stable_columns() {
+async fn rows_with_one_key_are_told_apart_by_the_row_key() {
     for (earlier_rows, later_rows, expected) in [
         ("C-1,MULE,5", "C-2,MULE,5 C-1,MULE,5", &["C-2"][..]),
         ("C-1,MULE,5", "C-2,MULE,5", &["C-2"]),
@@ -434,7 +444,7 @@ async fn rows_with_one_key_are_told_apart_by_their_stable_columns() {
         ),
     ] {
         assert_eq!(
-            list_changed_customers(earlier_rows, later_rows).await,
+            list_changed_customers(earlier_rows, later_rows, &["Customer"]).await,
             expected,
             "{later_rows}"
         );
@@ -473,12 +483,13 @@ async fn list_changes_among_many_rows(
     format_cell: fn(usize) -> String,
     earlier_row: &str,
     later_row: &str,
+    row_key: &[&str],
 ) -> Vec<String> {
     let other_rows = String::from_iter(
         (0..200).map(|index| format!("C-{index},u{index}@bank.example,{} ", format_cell(index))),
     );
     let [earlier_rows, later_rows] = [earlier_row, later_row].map(|row| other_rows.clone() + row);
-    list_changed_customers(&earlier_rows, &later_rows).await
+    list_changed_customers(&earlier_rows, &later_rows, row_key).await
 }
 
 type CellFormatter = fn(usize) -> String;
@@ -503,7 +514,7 @@ async fn a_customer_who_differs_only_in_a_date_an_amount_or_a_state_is_new() {
             (format!("Lee,MULE,{later}"), &["Lee"]),
             (format!("Roy,MULE,{earlier}"), &["Roy"]),
         ] {
-            let changes = list_changes_among_many_rows(format_cell, &earlier_row, &later_row);
+            let changes = list_changes_among_many_rows(format_cell, &earlier_row, &later_row, &[]);
             assert_eq!(changes.await, expected, "{later_row}");
         }
     }
@@ -527,13 +538,13 @@ async fn a_customer_is_new_although_other_customers_were_replaced_too() {
                 [customer.to_string(), String::new()]
             })
         });
-        let changes = list_changed_customers(&earlier_rows, &later_rows).await;
+        let changes = list_changed_customers(&earlier_rows, &later_rows, &[]).await;
         assert_eq!(changes, ["5000"], "{replaced_count} of {row_count}");
     }
 }
 
 #[tokio::test]
-async fn an_export_date_a_balance_or_a_row_number_makes_no_row_new() {
+async fn an_export_date_a_balance_or_a_row_number_outside_the_row_key_makes_no_row_new() {
     type DailyCellFormatter = fn(usize, usize) -> String;
     let columns: [(usize, DailyCellFormatter); 5] = [
         (2, |day, _| format!("2026-01-1{day}")),
@@ -550,7 +561,7 @@ async fn an_export_date_a_balance_or_a_row_number_makes_no_row_new() {
                 [format!("C-{index}"), format_cell(day, index)]
             })
         });
-        let changes = list_changed_customers(&earlier_rows, &later_rows).await;
+        let changes = list_changed_customers(&earlier_rows, &later_rows, &["customer"]).await;
         assert!(changes.is_empty(), "{later_rows}");
     }
 }
@@ -573,20 +584,20 @@ async fn the_last_of_many_columns_tells_customers_apart() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the new customer is omitted")]
-async fn known_issue_a_customer_is_omitted_if_most_customers_were_replaced() {
+async fn a_customer_is_new_although_most_customers_were_replaced() {
     let [earlier_rows, later_rows] = ["C", "D"]
         .map(|prefix| format_rows(20, |index| [format!("{prefix}-{index}"), String::new()]));
-    let changes = list_changed_customers(&earlier_rows, &later_rows).await;
+    let changes = list_changed_customers(&earlier_rows, &later_rows, &[]).await;
     assert!(changes == ["D-0"], "the new customer is omitted");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the row is listed as new")]
-async fn known_issue_a_rare_change_of_a_date_an_amount_or_a_state_makes_a_row_new() {
+async fn a_changed_date_amount_or_state_outside_the_row_key_makes_no_row_new() {
     for (format_cell, earlier, later) in NON_NAME_COLUMNS {
         let [earlier_row, later_row] = [earlier, later].map(|cell| format!("M-1,MULE,{cell}"));
-        let changes = list_changes_among_many_rows(format_cell, &earlier_row, &later_row).await;
+        let changes =
+            list_changes_among_many_rows(format_cell, &earlier_row, &later_row, &["customer"])
+                .await;
         assert!(changes.is_empty(), "the row is listed as new");
     }
 }
@@ -594,15 +605,16 @@ async fn known_issue_a_rare_change_of_a_date_an_amount_or_a_state_makes_a_row_ne
 #[tokio::test]
 async fn a_flagged_row_that_moves_to_another_of_a_few_customers_is_new() {
     let format_cell = |index| format!("corp-{}", index % 8);
-    let changes = list_changes_among_many_rows(format_cell, "M-1,MULE,corp-1", "M-1,MULE,corp-2");
+    let changes =
+        list_changes_among_many_rows(format_cell, "M-1,MULE,corp-1", "M-1,MULE,corp-2", &[]);
     assert_eq!(changes.await, ["M-1"]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the row is listed as new")]
-async fn known_issue_a_rare_change_of_a_column_with_distinct_texts_makes_a_row_new() {
+async fn a_changed_text_outside_the_row_key_makes_no_row_new() {
     let format_cell = |index| format!("note-{index}");
-    let changes = list_changes_among_many_rows(format_cell, "M-1,MULE,a", "M-1,MULE,b").await;
+    let changes =
+        list_changes_among_many_rows(format_cell, "M-1,MULE,a", "M-1,MULE,b", &["customer"]).await;
     assert!(changes.is_empty(), "the row is listed as new");
 }
 
@@ -623,4 +635,95 @@ async fn the_caveats_of_a_verdict_are_in_its_rows_and_in_the_totals() {
             format!("2,user0@bank.example,clear,0,0,,,KEY,{expected}")
         );
     }
+}
+
+#[tokio::test]
+async fn the_row_key_of_json_rows_is_a_path() {
+    let format_row = |id, balance| {
+        format!(r#"{{"customer":{{"id":"{id}"}},"email":"mule@bank.example","balance":{balance}}}"#)
+    };
+    let mut fixture = Fixture::start(&format_row("C-1", 5), &[("mule@bank.example", 1)]).await;
+    fixture
+        .options
+        .apply_mapping(r#"row_key = ["customer.id"]"#)
+        .unwrap();
+    fixture.screen().await.unwrap();
+    fixture.job.comparison_paths = Some((
+        fixture.get_path("result.csv"),
+        fixture.get_path("changes.csv"),
+    ));
+    for (id, balance, expected_count) in [("C-1", 6, 0), ("C-2", 6, 1)] {
+        fs::write(&fixture.job.input_path, format_row(id, balance)).unwrap();
+        assert_eq!(
+            fixture.screen().await.unwrap().changed,
+            Some(expected_count)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_result_can_be_screened_with_the_options_of_its_input() {
+    for (input, mapping) in [
+        ("customer;email\nC-1;mule@bank.example\nC-2;\n", ""),
+        ("{\"email\":\"mule@bank.example\"}\n{}\n", ""),
+        (
+            "mule@bank.example;7\nx;8\n",
+            "has_header = false\ncolumns = { '#1' = 'email', '#2' = 'ignore' }",
+        ),
+    ] {
+        let mut fixture = Fixture::start(input, &[("mule@bank.example", 1)]).await;
+        fixture.options.apply_mapping(mapping).unwrap();
+        for _ in 0..2 {
+            let summary = fixture.screen().await.expect(input);
+            assert_eq!((summary.suspicious, summary.invalid), (1, 1), "{input}");
+            fs::copy(&fixture.job.output_path, &fixture.job.input_path).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_calling_code_and_a_roll_number_are_part_of_what_is_screened() {
+    let input = "dial_code,phone,uk_account,roll\n+91,7400120602,,\n,,409917 21390048,A4-7\n,,409917 21390048,B5-1\n,,204577 48120937,C6\n";
+    let flags = [
+        ("+917400120602", 1),
+        ("409917 21390048 roll A47", 1),
+        ("204577 48120937", 1),
+    ];
+    let mut fixture = Fixture::start(input, &flags).await;
+    fixture.options.country = Some("GB".to_owned());
+    (fixture
+        .options
+        .apply_mapping("columns = { dial_code = 'calling_code', roll = 'roll_number' }"))
+    .unwrap();
+    fixture.screen().await.unwrap();
+    let lines = fixture.read_lines("result.csv");
+    let is_flagged = Vec::from_iter(lines[1..].iter().map(|line| line.contains(",suspicious,")));
+    assert_eq!(is_flagged, [true, true, false, true]);
+}
+
+#[tokio::test]
+async fn a_screening_with_another_mapping_starts_over() {
+    let mut fixture = Fixture::start(&create_email_list(9_000), &[]).await;
+    fixture.node.lock().forbidden_value = Some("user8999@bank.example".to_owned());
+    fixture.screen().await.unwrap_err();
+    assert!(fixture.job.get_checkpoint_path().exists());
+    fixture.node.lock().forbidden_value = None;
+    let mapping = "columns.email = { field = 'email', keep = ['user1@bank.example'] }";
+    fixture.options.apply_mapping(mapping).unwrap();
+    let summary = fixture.screen().await.unwrap();
+    assert_eq!((summary.resumed_after_line, summary.rows), (None, 1));
+}
+
+/// A write through `mmap`, or at another NFS client, can leave the metadata as it was.
+#[tokio::test]
+async fn a_change_that_keeps_the_length_and_the_modification_time_stops_the_screening() {
+    let fixture = Fixture::start(&create_email_list(20), &[]).await;
+    let path = &fixture.job.input_path;
+    let modified_at = path.metadata().unwrap().modified().unwrap();
+    let reader = IdentifierReader::open(path, ReadOptions::default()).unwrap();
+    fs::write(path, create_email_list(20).replace("user7", "mule7")).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.set_modified(modified_at).unwrap();
+    let result = screen_file(&fixture.client, reader, &fixture.job, |_| {}).await;
+    assert!(matches!(result, Err(ImportError::Read(_))));
 }

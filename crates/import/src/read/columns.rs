@@ -49,6 +49,14 @@ pub enum Field {
     Bsb,
     /// The part of an account after its bank code.
     AccountNumber,
+    /// The number of a customer of a building society, within the row's `uk_account`.
+    RollNumber,
+    /// The country calling code of the row's national phone numbers.
+    CallingCode,
+    /// The kind of the row's Pix key.
+    PixKeyType,
+    /// The time zone of the row's times.
+    TimeZone,
     /// An identifier of a fixed type. Several columns may have the same type.
     Identifier(IdentifierType),
 }
@@ -92,6 +100,9 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     ("in_account", Field::Identifier(IdentifierType::InAccount)),
     ("br_account", Field::Identifier(IdentifierType::BrAccount)),
     ("au_account", Field::Identifier(IdentifierType::AuAccount)),
+    ("pix_key_type", Field::PixKeyType),
+    ("key_type", Field::PixKeyType),
+    ("tipo_chave", Field::PixKeyType),
     ("ifsc_code", Field::Ifsc),
     ("upi_id", Field::Identifier(IdentifierType::Upi)),
     ("pix_key", Field::Identifier(IdentifierType::Pix)),
@@ -103,6 +114,14 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     ("email_address", Field::Identifier(IdentifierType::Email)),
     ("device_id", Field::Identifier(IdentifierType::Device)),
     ("ip_address", Field::Identifier(IdentifierType::Ip)),
+];
+
+/// The fields that only a mapping assigns. A column with one of these names may be about something else,
+/// and reading it would change the derived IDs of a file that was imported without it.
+const MAPPED_FIELD_NAMES: [(&str, Field); 3] = [
+    ("roll_number", Field::RollNumber),
+    ("calling_code", Field::CallingCode),
+    ("time_zone", Field::TimeZone),
 ];
 
 /// Each bank code, the type of its accounts, and its number of characters.
@@ -134,8 +153,24 @@ impl Field {
         entry.map(|(_, field)| *field)
     }
 
-    fn is_identifier(self) -> bool {
+    pub(super) fn is_identifier(self) -> bool {
         matches!(self, Self::Identifier(_))
+    }
+
+    pub(super) fn is_account(self) -> bool {
+        use IdentifierType::{AuAccount, BrAccount, Iban, InAccount, UkAccount, UsAccount};
+        matches!(
+            self,
+            Self::Identifier(Iban | UkAccount | UsAccount | InAccount | BrAccount | AuAccount)
+                | Self::AccountNumber
+        )
+    }
+
+    /// Returns whether a row's identifiers depend on the column.
+    pub(super) fn spells_identifier(self) -> bool {
+        use Field::{CallingCode, Country, PixKeyType, RollNumber, Type};
+        self.has_identifier_part()
+            || matches!(self, Type | Country | CallingCode | RollNumber | PixKeyType)
     }
 
     /// Returns whether the column has an identifier, or the main part of one.
@@ -156,7 +191,8 @@ impl Field {
 
 impl fmt::Display for Field {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let entry = FIELD_NAMES.iter().find(|(_, field)| field == self);
+        let entry =
+            (FIELD_NAMES.iter().chain(&MAPPED_FIELD_NAMES)).find(|(_, field)| field == self);
         formatter.write_str(entry.expect("every field has a name").0)
     }
 }
@@ -167,7 +203,7 @@ impl fmt::Display for Field {
 pub struct ColumnMapping {
     /// `None` ignores the column.
     pub field: Option<Field>,
-    /// The column's name or JSON key.
+    /// The column's name, its position such as `#3`, or a JSON path.
     pub column: String,
 }
 
@@ -176,18 +212,25 @@ impl FromStr for ColumnMapping {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (name, column) = text.split_once('=').ok_or("expected FIELD=NAME")?;
-        let field = Field::from_name(name);
-        if field.is_none() && name != "ignore" {
-            let names: Vec<_> = FIELD_NAMES.iter().map(|(name, _)| *name).collect();
-            return Err(format!(
-                "unknown field {name:?}; expected ignore, {}",
-                names.join(", ")
-            ));
-        }
         Ok(Self {
-            field,
+            field: parse_field(name)?,
             column: column.to_owned(),
         })
+    }
+}
+
+/// Returns the field that a mapping calls `name`, or `None` for `ignore`.
+pub(super) fn parse_field(name: &str) -> Result<Option<Field>, String> {
+    let entries = || FIELD_NAMES.iter().chain(&MAPPED_FIELD_NAMES);
+    match entries().find(|(known, _)| is_same_name(known, name)) {
+        None if name != "ignore" => {
+            let names = Vec::from_iter(entries().map(|(name, _)| *name));
+            Err(format!(
+                "unknown field {name:?}; expected ignore, {}",
+                names.join(", ")
+            ))
+        }
+        entry => Ok(entry.map(|(_, field)| *field)),
     }
 }
 
@@ -199,6 +242,11 @@ pub(super) fn resolve_column(name: &str, mappings: &[ColumnMapping]) -> Option<F
         None => Field::from_name(name)
             .filter(|field| mappings.iter().all(|mapping| mapping.field != Some(*field))),
     }
+}
+
+/// Returns whether `mappings` name the column `name`.
+pub(super) fn is_mapped(name: &str, mappings: &[ColumnMapping]) -> bool {
+    match_mappings(name, mappings).next().is_some()
 }
 
 /// Returns the mappings of the column `name`: those with exactly that name, if there is one.
@@ -248,7 +296,7 @@ pub(super) fn check_unique(fields: &[Field]) -> Result<(), String> {
     for (index, field) in fields.iter().enumerate() {
         if !field.is_identifier() && fields[..index].contains(field) {
             return Err(format!(
-                "{field} occurs twice; rename one or pass --column ignore=NAME"
+                "{field} occurs twice; ignore one of them, or rename a JSON array of objects with type and value to identifiers"
             ));
         }
     }
@@ -256,20 +304,8 @@ pub(super) fn check_unique(fields: &[Field]) -> Result<(), String> {
 }
 
 /// Checks that a CSV header has what every row needs.
-pub(super) fn check_header(
-    header: &[String],
-    fields: &[Field],
-    options: &ReadOptions,
-) -> Result<(), String> {
-    check_mappings(header, &options.columns)?;
+pub(super) fn check_header(fields: &[Field], options: &ReadOptions) -> Result<(), String> {
     check_unique(fields)?;
-    for ColumnMapping { column, .. } in &options.columns {
-        if !header.iter().any(|name| is_same_name(name, column)) {
-            return Err(format!(
-                "--column names {column:?}, which is not in the header"
-            ));
-        }
-    }
     let has_field = |field| fields.contains(&field);
     let has_identifier = fields.iter().any(|field| field.has_identifier());
     let has_bank_code = fields.iter().any(|field| field.is_bank_code());

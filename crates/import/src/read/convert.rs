@@ -1,5 +1,6 @@
 //! Converts the text of rows to a validated report.
 
+use jiff::tz::TimeZone;
 use nilhaven_api::{
     FIRST_REVISION, ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS, validate_report_id,
 };
@@ -11,7 +12,7 @@ use super::{
     category::{find_similar_label, resolve_category},
     date::{
         DateError, is_no_expiry_text, is_truncated_last_date, parse_former_timestamp,
-        parse_timestamp, parse_with_earlier_offset, parse_with_former_zone,
+        parse_time_zone, parse_timestamp, parse_with_earlier_offset, parse_with_former_zone,
     },
     derived_ids::{derive_alias_ids, derive_report_id, list_former_reports},
     identifiers::RowIdentifiers,
@@ -45,8 +46,8 @@ pub(super) struct RowValues {
     /// The elements of a JSON row's `identifiers`.
     pub nested: Vec<RowValues>,
     pub is_amount_json_number: bool,
-    /// Whether a column, which need not be read, says that the row's Pix key is a phone number.
-    pub has_phone_key: bool,
+    /// Whether the mapping's filter skips the row.
+    pub is_filtered: bool,
     /// Whether the row is from an export, so that its ID, identifiers and currency
     /// mean what they mean to the API, even if they look missing or damaged.
     pub is_exact: bool,
@@ -129,11 +130,12 @@ impl RowValues {
             Some(cell) => check_report_id(cell),
         }
         .map_err(|cause| format!("report_id: {cause}"))?;
+        let time_zone = self.read_time_zone(options)?;
         let parse_time =
-            |text: &str| parse_with_earlier_offset(text, options.date_order, &options.time_zone);
+            |text: &str| parse_with_earlier_offset(text, options.date_order, &time_zone);
         let mut report = self.build_report(report_id, identifiers.valid, options, parse_time)?;
         identifiers.cause_if_new = (identifiers.cause_if_new)
-            .or_else(|| self.find_offset_change(options))
+            .or_else(|| self.find_offset_change(options, &time_zone))
             .or_else(|| self.find_minor_unit_code(options));
         (report.set_victims(identifiers.victims)).map_err(|error| error.to_string())?;
         // The node does not check this under the import allowance.
@@ -190,9 +192,23 @@ impl RowValues {
         })
     }
 
+    fn read_time_zone(&self, options: &ReadOptions) -> Result<TimeZone, String> {
+        let zone = self.parse_value(Field::TimeZone, |text| {
+            parse_time_zone(text).map_err(|cause| {
+                format!(r#"{cause}, so replace it in the mapping, as with values = {{ PST = "-08:00" }}"#)
+            })
+        })?;
+        match zone.or_else(|| options.time_zone.clone()) {
+            None if options.maps_field(Field::TimeZone) => {
+                Err("time_zone: the value is missing; fill it in, or pass --time-zone".to_owned())
+            }
+            zone => Ok(zone.unwrap_or(TimeZone::UTC)),
+        }
+    }
+
     /// Returns the cause if a time has two readings. An earlier release may have saved the row with one of them.
-    fn find_offset_change(&self, options: &ReadOptions) -> Option<String> {
-        let parse_time = |text: &str| parse_timestamp(text, options.date_order, &options.time_zone);
+    fn find_offset_change(&self, options: &ReadOptions, time_zone: &TimeZone) -> Option<String> {
+        let parse_time = |text: &str| parse_timestamp(text, options.date_order, time_zone);
         [Field::ConfirmedAt, Field::ExpiresAt]
             .into_iter()
             .find_map(|field| self.parse_value(field, parse_time).err())
@@ -226,7 +242,7 @@ impl RowValues {
                 Some("victim") => identifiers.victims.extend(identifiers.valid.drain(start..)),
                 Some(_) => {
                     return Err(format!(
-                        "{}: expected suspect or victim; to report every identifier, pass --column ignore=NAME with the column's name, such as role",
+                        "{}: expected suspect or victim; replace other labels with values = {{ LABEL = \"victim\" }} in a mapping, or pass --column ignore=NAME, such as ignore=role, to report every identifier",
                         Field::Role
                     ));
                 }
@@ -289,7 +305,7 @@ impl RowValues {
         if version_1.is_empty() || !(was_valid || options.skip_invalid) {
             return None;
         }
-        let (order, time_zone) = (options.date_order, &options.time_zone);
+        let (order, time_zone) = (options.date_order, options.get_time_zone());
         let parse_time = |text: &str| {
             parse_with_earlier_offset(text, order, time_zone)
                 .or_else(|error| parse_with_former_zone(text, order, time_zone).ok_or(error))
@@ -327,7 +343,7 @@ impl RowValues {
     fn apply_former_readings(&self, report: &ValidReport, options: &ReadOptions) -> ValidReport {
         let read_time_ms = |field| {
             let text = self.get_value(field)?;
-            let time = parse_former_timestamp(text, options.date_order, &options.time_zone)?;
+            let time = parse_former_timestamp(text, options.date_order, options.get_time_zone())?;
             Some(time.as_millisecond())
         };
         let label = self.get_value(Field::Category);
@@ -445,9 +461,17 @@ impl RowGroup {
             if part.report.level != parsed.report.level {
                 return Err(self.reject_rows("report_level: rows with this report_id differ in it"));
             }
+            // An export of orders has the total only in one row of each.
+            let [merged, other] = [&mut parsed.report, &mut part.report];
+            if let (None, Some(_)) | (Some(_), None) = (merged.amount_minor, other.amount_minor) {
+                merged.amount_minor = merged.amount_minor.or(other.amount_minor);
+                merged.currency = merged.currency.take().or(other.currency.take());
+                (other.amount_minor, other.currency) =
+                    (merged.amount_minor, merged.currency.clone());
+            }
             if part.report != parsed.report {
                 return Err(self.reject_rows(
-                    "report_id: rows with this ID differ in category, dates or amount",
+                    "report_id: rows with this ID differ in category, dates or amount; make them equal, or ignore that column",
                 ));
             }
         }

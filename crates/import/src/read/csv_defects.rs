@@ -7,23 +7,14 @@ use regex::Regex;
 
 use super::{
     DecimalSeparator, Field,
-    column_content::DEVICE_NAME,
-    columns::is_same_name,
     csv_layout::CsvLayout,
     csv_records::Record,
-    device_format::{compile_pattern, find_series, is_text},
+    device_format::{compile_pattern, is_text},
 };
 
 static TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?i)^(grand |sub|eind)?(totaa?l[set]?|gesamt\pL*|summ[ae]|somm[ae]|razem|celkem|toplam|итого|всего|[合总總][计計]|합계)([ :].*)?$",
-    )
-});
-
-/// A column that refers to another device, and therefore has IDs of the same series.
-static RELATION_NAME: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(
-        r"(?i)prev|prior|former|replac|predecess|success|supersed|parent|paired|vorg(ä|ae)nger|(|_)(old|new|last|original)(|_)",
     )
 });
 
@@ -162,9 +153,6 @@ impl CsvLayout {
         if record.is_unterminated && record.has_odd_quote_count {
             return Some("the file ends inside a quoted cell; it may be truncated".to_owned());
         }
-        if self.has_shifted_device(record) {
-            return Some("the row has a device like the ID before it, and another ID after it; check for an unquoted delimiter, or pass --device-pattern if the device is right".to_owned());
-        }
         // Spreadsheets omit trailing empty cells, so a short row needs a second sign of damage.
         if cells.len() >= column_count {
             None
@@ -179,40 +167,6 @@ impl CsvLayout {
         } else {
             None
         }
-    }
-
-    /// Returns whether a device may be the last element of a list in the previous column, as `c-2` in `c-1,c-2,d-1`.
-    fn has_shifted_device(&self, record: &Record) -> bool {
-        let get_ignored_id = |index: usize| {
-            let text = record.get_text(index);
-            let is_id =
-                text.contains(char::is_numeric) && !text.contains([' ', '@']) && !is_text(text);
-            (self.fields.get(index) == Some(&None) && is_id).then_some(text)
-        };
-        let is_shifted = |(index, device): (usize, &str)| {
-            let Some(previous) = index.checked_sub(1).and_then(get_ignored_id) else {
-                return false;
-            };
-            // Random IDs share their first letters, or their length, by chance.
-            let series = find_series(device).filter(|series| {
-                series.contains(char::is_alphabetic)
-                    && device[series.len()..]
-                        .trim_start_matches(['-', '_'])
-                        .parse::<u64>()
-                        .is_ok()
-            });
-            let is_mapped = (self.options.columns.iter())
-                .any(|mapping| is_same_name(&mapping.column, &self.header[index]));
-            series.is_some()
-                && find_series(previous) == series
-                && get_ignored_id(index + 1).is_some_and(|next| find_series(next) != series)
-                && !is_mapped
-                && !DEVICE_NAME.is_match(&self.header[index - 1])
-                && !RELATION_NAME.is_match(&self.header[index - 1])
-                && !record.is_quoted(index)
-                && !record.is_quoted(index - 1)
-        };
-        self.options.device_pattern.is_none() && self.list_devices(record).any(is_shifted)
     }
 
     /// Returns whether the amount of `record` may continue in the next cell, as `1,250.50` and `12,50` do.

@@ -10,15 +10,16 @@ use super::{
     columns::resolve_column,
     csv_layout::CsvLayout,
     csv_records::{Record, RecordReader},
+    csv_table::find_table,
     device_format::{DeviceFormat, is_name},
 };
 use crate::{ImportError, rejections::has_rejection_header};
 
 pub(super) const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// Number of leading rows among which the header must be.
-const HEADER_SEARCH_ROWS: usize = 50;
+pub(super) const HEADER_SEARCH_ROWS: usize = 50;
 /// The column in which the file of rejected rows has the lines of a JSON Lines file.
-pub(super) const JSON_COLUMN: &str = "row";
+pub(crate) const JSON_COLUMN: &str = "row";
 
 #[derive(Clone)]
 pub(super) struct Header {
@@ -50,16 +51,26 @@ impl Header {
             let is_title = candidate.report_lines.is_empty() && !candidate.layout.has_case_field();
             (is_title, candidate.header.compute_rank(options))
         });
-        let Some((best, others)) = candidates.split_first() else {
-            return infer_list_header(&readings, options).ok_or(match options.header_line {
-                Some(line) => ImportError::InvalidHeader {
-                    line,
-                    cause: "it names no field; pass --column FIELD=NAME".to_owned(),
-                },
-                None => ImportError::HeaderNotFound {
-                    row_count: HEADER_SEARCH_ROWS,
-                },
-            });
+        let table = find_table(prefix, options);
+        // A title that names a field is narrower than the table below it.
+        let is_above_table = |candidate: &Candidate| {
+            table.as_ref().is_some_and(|table| {
+                let record = &candidate.header.record;
+                candidate.report_lines.is_empty()
+                    && record.line < table.first_line
+                    && table.header.record.line > 0
+                    && record.list_filled_cells().count()
+                        < table.header.record.list_filled_cells().count()
+            })
+        };
+        let Some((best, others)) = (candidates.split_first())
+            .filter(|(best, _)| options.has_header != Some(false) && !is_above_table(best))
+        else {
+            return match (infer_list_header(&readings, options), table) {
+                (Some(header), _) => Ok(header),
+                (None, Some(table)) => table.confirm_header(options),
+                (None, None) => Err(ImportError::HeaderNotFound),
+            };
         };
         let line = best.header.record.line;
         if let Some(other) = best.other_delimiter {
@@ -77,10 +88,16 @@ impl Header {
         Ok(best.header.clone())
     }
 
-    /// Returns whether this is the header of the rejected rows of a JSON Lines file.
+    /// Returns whether this is the header of the rejected rows, or of the screening, of a JSON Lines file.
     pub fn has_json_rows(&self) -> bool {
         let names = self.record.cells.iter().filter(|name| !name.is_empty());
         has_rejection_header(&self.record.cells) && names.skip(2).eq([JSON_COLUMN])
+            || self
+                .record
+                .cells
+                .iter()
+                .take(3)
+                .eq(["line", JSON_COLUMN, "verdict"])
     }
 
     /// The best header has the lowest rank.
@@ -222,8 +239,11 @@ fn list_candidates(readings: &Readings, options: &Arc<ReadOptions>) -> Vec<Candi
                 break;
             }
         }
-        let is_header =
-            |header: &&Header| header.has_json_rows() || header.count_known_names(options) > 0;
+        let is_header = |header: &&Header| {
+            header.has_json_rows()
+                || header.count_known_names(options) > 0
+                    && (options.header_line.is_some() || !header.record.has_plain_data())
+        };
         let mut headers = Vec::from_iter(row.iter().filter(is_header));
         headers.sort_by_cached_key(|header| header.compute_rank(options));
         if let Some((&header, others)) =
@@ -245,7 +265,7 @@ fn list_candidates(readings: &Readings, options: &Arc<ReadOptions>) -> Vec<Candi
     candidates
 }
 
-fn has_delimiter(cell: &str) -> bool {
+pub(super) fn has_delimiter(cell: &str) -> bool {
     // Some SQL clients draw their tables with box-drawing characters.
     let is_delimiter = |c: char| {
         DELIMITERS.map(char::from).contains(&c)
@@ -268,7 +288,9 @@ fn infer_list_header(readings: &Readings, options: &ReadOptions) -> Option<Heade
         matches!(&reading.record.cells[..], [cell] if has_data_character(cell)
             && (format.is_id(cell.trim()) || !cell.contains(char::is_alphabetic) || cell.trim().contains(' ')))
     };
-    let is_list = options.identifier_type.is_some() && options.header_line.is_none();
+    let is_list = options.identifier_type.is_some()
+        && options.header_line.is_none()
+        && options.columns.iter().all(|mapping| mapping.column != "#1");
     (is_list && first_row.iter().all(is_identifier)).then(|| Header {
         delimiter: first_row[0].delimiter,
         record: Record {

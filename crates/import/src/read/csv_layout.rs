@@ -1,7 +1,7 @@
 //! The mapping of a CSV file: the field of each column, and the conventions that its rows share.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     sync::{Arc, LazyLock},
 };
 
@@ -9,15 +9,17 @@ use nilhaven_identifier::{IdentifierType, is_missing_value};
 use regex::Regex;
 
 use super::{
-    DateOrder, Field, FieldFilter, ReadOptions,
+    ColumnRule, DateOrder, Field, FieldFilter, ReadOptions,
     category::resolve_category,
-    columns::{check_header, is_same_name, resolve_column},
+    columns::{check_header, is_mapped, is_same_name, resolve_column},
     convert::RowValues,
     csv_header::{DELIMITERS, Header, has_data_character},
     csv_records::Record,
     date::parse_with_earlier_offset,
     device_format::{DATE, DeviceFormat, compile_pattern, is_text},
-    identifiers::{RowIdentifiers, is_phone_key_type},
+    harmless_columns::classify_name,
+    identifiers::RowIdentifiers,
+    survey::Purpose,
     unmapped_reading::resolve_unmapped_column,
 };
 use crate::export::is_exported_header;
@@ -37,6 +39,12 @@ static INDEXED_VALUE: LazyLock<Regex> =
 pub(super) struct CsvLayout {
     pub delimiter: u8,
     pub header: Vec<String>,
+    /// The name under which each column is looked up in the mapping.
+    pub names: Vec<String>,
+    /// The index of each column that a rule names.
+    rule_indexes: HashMap<String, usize>,
+    /// For each column, the rule that rewrites its values.
+    column_rules: Vec<Option<ColumnRule>>,
     pub fields: Vec<Option<Field>>,
     /// The indexes and fields of [`RowValues::unmapped_cells`].
     unmapped_columns: Vec<(usize, Field)>,
@@ -65,12 +73,15 @@ impl Record {
         let first = self.cells.first()?.trim();
         (COMMENT_MARKERS.iter())
             .find_map(|marker| first.strip_prefix(marker))
-            .filter(|_| !self.is_quoted(0) && !is_missing_value(first))
+            .filter(|_| !self.is_quoted(0) && (!is_missing_value(first) || self.cells.len() == 1))
     }
 
-    /// Returns whether the first cell has a comment marker and then a space, unlike `#1001`.
+    /// Returns whether the first cell has a comment marker and then a space or only markers, unlike `#1001`.
     pub fn starts_with_comment(&self) -> bool {
-        (self.strip_comment_marker()).is_some_and(|text| text.starts_with(' '))
+        (self.strip_comment_marker()).is_some_and(|text| {
+            let text = text.trim_start_matches(['#', '-', '=']);
+            text.is_empty() || text.starts_with(' ')
+        })
     }
 
     /// Returns whether the record starts like a report's parameter, such as `Device:,All`.
@@ -83,13 +94,34 @@ impl Record {
     }
 }
 
+/// Returns the name of the column at `index` that does not depend on a header.
+pub(super) fn format_position(index: usize) -> String {
+    format!("#{}", index + 1)
+}
+
+/// Returns the names in `header`, with a position in place of each that is blank or is mapped by it.
+fn name_columns(header: &[String], options: &ReadOptions) -> Vec<String> {
+    let name_column = |(index, title): (usize, &String)| {
+        let position = format_position(index);
+        let is_addressed = (options.columns.iter()).any(|mapping| mapping.column == position);
+        match title.trim().is_empty() || is_addressed && !header.contains(&position) {
+            true => position,
+            false => title.clone(),
+        }
+    };
+    header.iter().enumerate().map(name_column).collect()
+}
+
 impl CsvLayout {
     pub fn new(Header { delimiter, record }: &Header, options: Arc<ReadOptions>) -> Self {
         let mut header = record.cells.clone();
         while header.pop_if(|name| name.trim().is_empty()).is_some() {}
-        let fields: Vec<_> = (header.iter())
-            .map(|name| resolve_column(name, &options.columns))
-            .collect();
+        let names = name_columns(&header, &options);
+        let fields = Vec::from_iter(
+            names
+                .iter()
+                .map(|name| resolve_column(name, &options.columns)),
+        );
         let is_device_column = |&index: &usize| match fields[index] {
             Some(Field::Value) => options.identifier_type == Some(IdentifierType::Device),
             field => field == Some(Field::Identifier(IdentifierType::Device)),
@@ -98,7 +130,21 @@ impl CsvLayout {
             .filter(|_| !fields.contains(&Some(Field::ReportId)))
             .filter_map(|(index, name)| Some((index, resolve_unmapped_column(name, &options)?)))
             .collect();
+        let find_index = |column: &str| {
+            (names.iter().position(|name| name.trim() == column.trim()))
+                .or_else(|| names.iter().position(|name| is_same_name(name, column)))
+        };
+        let rule_indexes = (options.rules.iter())
+            .flat_map(|rule| rule.joined_columns.iter().chain([&rule.column]))
+            .filter_map(|column| Some((column.clone(), find_index(column)?)))
+            .collect();
         Self {
+            rule_indexes,
+            column_rules: names
+                .iter()
+                .map(|name| options.find_rule(name.trim()).cloned())
+                .collect(),
+            names,
             unmapped_columns,
             delimiter: *delimiter,
             header_cell_count: record.cells.len(),
@@ -184,7 +230,7 @@ impl CsvLayout {
             .partition(|&index| list_values(index).min() == list_values(index).max());
         match constant.first() {
             Some(index) if !is_mapped && !varying.is_empty() => Err(format!(
-                "column {} has one IBAN in all rows, which may be the holder's; rename it to `Own account`, or pass --column iban={:?} to report it too",
+                "column {0} has one IBAN in all rows, which may be the holder's; pass --column 'ignore=#{0}', or --column iban={1:?} to report it too",
                 index + 1,
                 self.header[*index]
             )),
@@ -222,7 +268,7 @@ impl CsvLayout {
 
     pub fn check_header(&self) -> Result<(), String> {
         let fields = Vec::from_iter(self.fields.iter().flatten().copied());
-        check_header(&self.header, &fields, &self.options)
+        check_header(&fields, &self.options)
     }
 
     pub fn has_field(&self, field: Field) -> bool {
@@ -263,8 +309,10 @@ impl CsvLayout {
             values.insert(field, record.get_text(index), record.is_quoted(index));
         }
         values.unmapped_cells = std::mem::take(&mut values.cells);
-        values.has_phone_key = (self.header.iter().enumerate())
-            .any(|(index, name)| is_phone_key_type(name, record.get_text(index)));
+        let list_cells = |column: &str| {
+            Vec::from_iter((self.rule_indexes.get(column)).map(|&index| record.get_text(index)))
+        };
+        values.is_filtered = self.options.keeps_row(list_cells) == Ok(false);
         values.cells.reserve(self.fields.iter().flatten().count());
         for (index, field) in self.fields.iter().enumerate() {
             if let Some(field) = field.filter(is_needed) {
@@ -272,7 +320,14 @@ impl CsvLayout {
                 // Tools add and remove quotes, so only the header shows whether padding is part of an ID.
                 let is_padded_id = index == 0 && text != text.trim() && self.has_export_columns;
                 let text = if is_padded_id { text } else { text.trim() };
-                values.insert(field, text, record.is_quoted(index) || is_padded_id);
+                let is_quoted = record.is_quoted(index) || is_padded_id;
+                match (self.column_rules[index].as_ref())
+                    .map(|rule| rule.rewrite_value(text, list_cells))
+                {
+                    None => values.insert(field, text, is_quoted),
+                    Some(Ok(text)) => values.insert(field, &text, is_quoted),
+                    Some(Err(cause)) => values.defect = Some(cause),
+                }
             }
         }
         values
@@ -333,12 +388,25 @@ impl CsvLayout {
             })
     }
 
-    /// Returns whether the header `record` has this layout's fields in the same columns.
+    /// Returns whether the header `record` has this layout's fields in the same columns, and no new
+    /// column that needs a decision.
     pub fn has_same_fields(&self, record: &Record) -> bool {
+        let mappings = &self.options.columns;
         (0..self.fields.len().max(record.cells.len())).all(|index| {
-            let name = record.cells.get(index);
-            name.and_then(|name| resolve_column(name, &self.options.columns))
-                == self.fields.get(index).copied().flatten()
+            let (name, field) = (
+                record.get_text(index),
+                self.fields.get(index).copied().flatten(),
+            );
+            let is_harmless = || {
+                !self.rule_indexes.values().any(|&other| other == index)
+                    && (is_mapped(name, mappings) && self.options.find_rule(name).is_none()
+                        || classify_name(name, Purpose::Import).is_some())
+            };
+            (self.header.get(index)).is_some_and(|own| own.trim() == name)
+                || resolve_column(name, mappings) == field
+                    && (field.is_some()
+                        || (self.header.get(index)).is_some_and(|own| is_same_name(own, name))
+                        || is_harmless())
         })
     }
 
@@ -401,7 +469,8 @@ impl CsvLayout {
             [DateOrder::DayMonthYear, DateOrder::MonthDayYear]
                 .into_iter()
                 .any(|order| {
-                    parse_with_earlier_offset(text, Some(order), &self.options.time_zone).is_ok()
+                    parse_with_earlier_offset(text, Some(order), self.options.get_time_zone())
+                        .is_ok()
                 })
         })
     }

@@ -4,20 +4,21 @@ use std::sync::Arc;
 
 use super::{
     Field, FieldFilter, ReadOptions, Row, TextInput,
-    columns::describe_column,
+    columns::is_mapped,
     convert::RowValues,
     csv_defects::Defect,
     csv_header::{Header, has_data_character},
-    csv_layout::CsvLayout,
+    csv_layout::{CsvLayout, format_position},
     csv_records::{Record, RecordReader},
+    date::names_time_zone,
     device_format::is_name,
+    harmless_columns::Content,
     json_rows::parse_json_row,
     rejected_rows::{is_rejection_file, strip_rejection},
-    survey::SharedSurvey,
+    survey::{HeaderPosition, SharedSurvey},
 };
-use crate::ImportError;
+use crate::{ImportError, rejections::has_rejection_header};
 
-pub(super) const DERIVED_ID_NOTE: &str = ", report_id derived from each row's content";
 const LINE_BREAK_CAUSE: &str = "the row and an adjacent one may be parts of one row; check for a line break in an unquoted cell";
 
 /// A record that is neither skipped nor a header.
@@ -34,9 +35,13 @@ pub(super) struct CsvRows {
     header_line: u64,
     /// Whether the file is one of rejected rows, each of which starts with its line and cause.
     pub has_rejections: bool,
-    pub has_json_rows: bool,
+    has_json_rows: bool,
+    /// The column that has them.
+    json_index: usize,
     is_needed: FieldFilter,
     survey: SharedSurvey,
+    /// The `report_id` of the last record that the survey has got.
+    sampled_report_id: String,
     next_record: Option<DataRecord>,
     /// The line of the previous record, if that may be a header without a known name.
     possible_header_line: Option<u64>,
@@ -58,7 +63,8 @@ impl CsvRows {
             .collect();
         // The prefix of a longer file ends within a row.
         samples.pop_if(|record| record.is_unterminated && prefix.len() == super::MAX_ROW_BYTES);
-        let has_rejections = has_json_rows || is_rejection_file(&header, &samples, options);
+        let has_rejections = has_json_rows && has_rejection_header(&header.record.cells)
+            || is_rejection_file(&header, &samples, options);
         if has_rejections {
             for record in samples.iter_mut().chain([&mut header.record]) {
                 strip_rejection(record);
@@ -68,9 +74,17 @@ impl CsvRows {
         let conventions = layout.infer_conventions(&samples);
         if !has_json_rows {
             (check_line_endings(&header.record, &samples))
-                .and_then(|()| layout.check_header())
                 .and(conventions)
                 .map_err(|cause| ImportError::InvalidHeader { line, cause })?;
+        }
+        if !has_json_rows {
+            let titles = RecordReader::new(prefix, header.delimiter).into_records();
+            add_columns(
+                &survey,
+                &layout,
+                line,
+                titles.take_while(|record| record.line < line),
+            );
         }
         // A derived ID depends on every field.
         let is_needed = match layout.fields.contains(&Some(Field::ReportId)) {
@@ -83,20 +97,13 @@ impl CsvRows {
             header_line: line,
             has_rejections,
             has_json_rows,
+            json_index: usize::from(!has_rejections),
             is_needed,
             survey,
+            sampled_report_id: String::new(),
             next_record: None,
             possible_header_line: None,
         })
-    }
-
-    pub fn describe_columns(&self) -> String {
-        let CsvLayout { header, fields, .. } = &self.layout;
-        let parts: Vec<_> = (header.iter().zip(fields))
-            .map(|(name, field)| describe_column(name, *field))
-            .collect();
-        let has_id = fields.contains(&Some(Field::ReportId));
-        parts.join(", ") + if has_id { "" } else { DERIVED_ID_NOTE }
     }
 
     fn read_data_record(&mut self) -> Result<Option<DataRecord>, ImportError> {
@@ -117,9 +124,7 @@ impl CsvRows {
                     continue;
                 }
                 defect = self.layout.find_defect(&record);
-                let is_complete = record.cells.len() == self.layout.header.len()
-                    && record.list_filled_cells().nth(1).is_some();
-                if defect.is_none() || is_complete {
+                if defect.is_none() {
                     self.sample_columns(&record);
                 }
                 self.check_unnamed_header(&record, defect.as_ref())?;
@@ -154,16 +159,20 @@ impl CsvRows {
         Ok(is_header)
     }
 
-    fn sample_columns(&self, record: &Record) {
-        let (mut survey, layout) = (self.survey.lock(), &self.layout);
-        if survey.is_sampling && !self.has_json_rows {
-            let cells = (layout.header.iter().zip(&layout.fields).enumerate())
-                .map(|(index, (name, field))| (&**name, *field, record.get_text(index)));
-            (survey.samples).add_row(
-                cells,
-                || layout.map_cells(record, |_| true),
-                &layout.options,
-            );
+    fn sample_columns(&mut self, record: &Record) {
+        let columns = &mut self.survey.lock().columns;
+        if self.has_json_rows || columns.is_empty() {
+            return;
+        }
+        let id_index =
+            (self.layout.fields.iter()).position(|field| *field == Some(Field::ReportId));
+        let report_id = id_index.map_or("", |index| record.get_text(index));
+        let starts_report = report_id.is_empty() || report_id != self.sampled_report_id;
+        report_id.clone_into(&mut self.sampled_report_id);
+        for (index, column) in columns.iter_mut().enumerate() {
+            let text = record.get_text(index);
+            column.has_gaps |= starts_report && text.is_empty();
+            column.add_value(text);
         }
     }
 
@@ -206,7 +215,7 @@ impl CsvRows {
         } = current;
         let mut values = match self.has_json_rows {
             true => {
-                let text = record.cells.first().map_or("", String::as_str);
+                let text = record.cells.get(self.json_index).map_or("", String::as_str);
                 parse_json_row(text, record.is_utf8, &self.layout.options, &self.survey)
             }
             false => self.layout.map_cells(&record, self.is_needed),
@@ -229,11 +238,71 @@ impl Iterator for CsvRows {
     type Item = Result<Row, ImportError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_row().transpose()
+        loop {
+            match self.read_row() {
+                Ok(Some(row)) if row.values.is_filtered => {
+                    self.survey.lock().skipped.filtered_rows += 1
+                }
+                result => return result.transpose(),
+            }
+        }
+    }
+}
+
+/// Adds the columns of `layout`, whose header is on `line` and below `titles`, to `survey`.
+fn add_columns(
+    survey: &SharedSurvey,
+    layout: &CsvLayout,
+    line: u64,
+    titles: impl Iterator<Item = Record>,
+) {
+    let mut survey = survey.lock();
+    if survey.purpose.is_none() {
+        return;
+    }
+    survey.header = Some(HeaderPosition {
+        line,
+        delimiter: layout.delimiter,
+    });
+    survey.has_zone_title = titles
+        .map(|record| record.cells.join(" ").to_lowercase())
+        .any(|text| {
+            ["time", "zeit", "utc", "gmt"]
+                .iter()
+                .any(|word| text.contains(word))
+                && names_time_zone(&text)
+        });
+    for (index, (name, title)) in layout.names.iter().zip(&layout.header).enumerate() {
+        let is_mapped = is_mapped(name, &layout.options.columns);
+        let is_repeated = layout
+            .names
+            .iter()
+            .filter(|other| other.trim() == name.trim())
+            .count()
+            > 1;
+        let name = if is_repeated {
+            format_position(index)
+        } else {
+            name.trim().to_owned()
+        };
+        let title = if line == 0 { &name } else { title.trim() };
+        let mut column = survey.create_column(
+            [&name, title],
+            layout.fields[index],
+            is_mapped,
+            &layout.options,
+        );
+        // Only a first column without a name can be taken for an index.
+        if title.is_empty() && index > 0 && column.harmless_content.is_some() {
+            column.harmless_content = Some(Content::Nothing);
+        }
+        survey.columns.push(column);
     }
 }
 
 fn add_defect(values: &mut RowValues, defect: Defect) {
+    // The filter's cell may be another column's.
+    values.is_filtered &= matches!(defect, Defect::Text(_));
     values.is_damaged = matches!(defect, Defect::Damage(_));
     let (Defect::Damage(cause) | Defect::Text(cause) | Defect::Annotation(cause)) = defect;
     values.defect = Some(cause);

@@ -377,6 +377,26 @@ fn parse_time(parts: &Captures) -> Option<Time> {
     .ok()
 }
 
+/// Parses the time zone of an option, a mapping or a column.
+pub fn parse_time_zone(text: &str) -> Result<TimeZone, &'static str> {
+    (TimeZone::get(text).or_else(|_| parse_zone(&text.replace(' ', "")))).or(Err(
+        "expected a name such as America/Los_Angeles or an offset such as -08:00; an abbreviation such as PST or CST has several meanings",
+    ))
+}
+
+/// Returns whether a column's name or a title may name a time zone other than UTC.
+pub(super) fn names_time_zone(text: &str) -> bool {
+    static ZONE: LazyLock<Regex> = LazyLock::new(|| {
+        let pattern = r"(?x) (?i: (utc|gmt) \s* [-+−] \s* [0:]*[1-9]
+            | \b(africa|america|asia|australia|europe|pacific|us)/
+            | \b(local(time)?|ortszeit|(pacific|mountain|central|eastern)\s+(standard|daylight|time)
+                | [ecmp][sd]?t|[bijk]st|[ce]es?t|a[ecw][sd]t|nz[sd]t|sgt|hkt|brt|msk|mes?z|wib)\b )
+            | \( \s* ([-+−][0-9]|(?i:pacific|mountain|central|eastern)|[A-FH-Z][A-Z]{1,3}T\s*\))";
+        Regex::new(pattern).expect("the pattern is valid")
+    });
+    ZONE.is_match(&text.replace('_', " "))
+}
+
 /// Reads an offset, an IANA name, or an abbreviation with one meaning, unlike CST, IST or BST.
 fn parse_zone(text: &str) -> Result<TimeZone, DateError> {
     let text = text.to_ascii_uppercase();

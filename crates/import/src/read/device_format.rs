@@ -181,7 +181,7 @@ fn find_serial_format(device: &str) -> Option<String> {
 }
 
 /// Returns what the IDs of one series share: the `dev` of `dev1`, the `fp_` of `fp_qa`, or a number's length.
-pub(super) fn find_series(device: &str) -> Option<String> {
+fn find_series(device: &str) -> Option<String> {
     if device.len() >= MIN_NUMBER_DIGITS && device.bytes().all(|byte| byte.is_ascii_digit()) {
         return Some(device.len().to_string());
     }

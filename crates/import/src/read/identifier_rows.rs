@@ -6,8 +6,9 @@ use jiff::Timestamp;
 use nilhaven_api::{Category, NormalizedIdentifier};
 
 use super::{
-    Field, InputFile, Purpose, ReadOptions, ReportReader, Row, SkippedRows,
-    columns::resolve_column, convert::NO_IDENTIFIER_CAUSE, identifiers::RowIdentifiers,
+    Field, InputFile, JSON_COLUMN, Purpose, ReadOptions, ReportReader, Row, SkippedRows,
+    columns::is_same_name, convert::NO_IDENTIFIER_CAUSE, csv_layout::format_position,
+    identifiers::RowIdentifiers,
 };
 use crate::ImportError;
 
@@ -39,26 +40,18 @@ impl IdentifierReader {
             ..options
         };
         let input = InputFile::new(path)?;
-        let open_reader = || ReportReader::open_rows(&input, options.clone(), |_| true);
-        let mut first_pass = open_reader()?;
-        first_pass.survey.lock().is_sampling = true;
+        let open_reader =
+            |purpose| ReportReader::open_rows(&input, options.clone(), |_| true, purpose);
+        let mut first_pass = open_reader(Some(Purpose::Screening))?;
         let row_count = (first_pass.rows).try_fold(0, |count, row| row.map(|_| count + 1))?;
-        let survey = first_pass.survey.lock();
-        (survey.samples.check_columns(&options, Purpose::Screening))
-            .map_err(ImportError::InvalidMapping)?;
-        let mut reader = open_reader()?;
-        reader.skipped_rows = survey.skipped.clone();
-        if let Some(keys) = survey.describe_keys(&options.columns) {
-            (survey.check_keys(&options.columns)).map_err(ImportError::InvalidMapping)?;
-            reader.column_summary = Some(keys);
-        }
+        let mut reader = open_reader(None)?;
+        reader.apply_survey(&first_pass.survey.lock(), row_count)?;
         Ok(Self { reader, row_count })
     }
 
     /// Returns which columns or JSON keys are read as which fields, and which are ignored.
-    pub fn column_summary(&self) -> Option<&str> {
-        let summary = self.reader.column_summary()?;
-        Some(summary.trim_end_matches(super::csv_rows::DERIVED_ID_NOTE))
+    pub fn column_summary(&self) -> &str {
+        self.reader.column_summary()
     }
 
     /// Returns the rows that hold no data.
@@ -71,18 +64,24 @@ impl IdentifierReader {
         self.row_count
     }
 
-    /// Returns the indexes of the columns that do not spell an identifier.
-    pub(crate) fn list_other_columns(&self) -> Vec<usize> {
+    pub(crate) fn has_json_rows(&self) -> bool {
+        self.reader.header == [JSON_COLUMN]
+    }
+
+    /// Returns the indexes of the columns of the `row_key`, or without one, of all that spell no identifier.
+    pub(crate) fn list_key_columns(&self) -> Vec<usize> {
         let ReportReader {
-            header, options, ..
+            header,
+            fields,
+            options,
+            ..
         } = &self.reader;
-        let is_spelling = |field: Field| {
-            field.has_identifier_part() || matches!(field, Field::Type | Field::Country)
+        let is_key = |&index: &usize| match &options.row_key[..] {
+            [] => !fields[index].is_some_and(Field::spells_identifier),
+            names => (names.iter())
+                .any(|name| is_same_name(name, &header[index]) || *name == format_position(index)),
         };
-        let is_other = |index: &usize| {
-            !resolve_column(&header[*index], &options.columns).is_some_and(is_spelling)
-        };
-        (0..header.len()).filter(is_other).collect()
+        (0..fields.len()).filter(is_key).collect()
     }
 
     /// Returns the next row that starts after `line`.
@@ -104,6 +103,14 @@ fn convert_row(row: Row, options: &ReadOptions) -> IdentifierRow {
             values.collect_identifiers(options, &mut found);
         }
     }
+    // A member may have reported the account without its roll number.
+    let accounts = Vec::from_iter(
+        found
+            .valid
+            .iter()
+            .filter_map(NormalizedIdentifier::strip_roll_number),
+    );
+    found.valid.extend(accounts);
     found.valid.sort_unstable();
     found.valid.dedup();
     let error = (row.values.defect)

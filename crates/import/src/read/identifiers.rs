@@ -1,18 +1,17 @@
 //! Reads the identifiers of a row.
 
-use std::{borrow::Cow, sync::LazyLock};
+use std::borrow::Cow;
 
 use nilhaven_identifier::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier, Rules, UnknownIdentifierType,
     is_device_description, is_device_list, is_missing_value, normalize,
 };
-use regex::Regex;
 
 use super::{
     Field, ReadOptions,
     columns::BANK_CODES,
     convert::{Cell, REBUILD_ADVICE, RowValues},
-    device_format::{compile_pattern, is_serialized_value},
+    device_format::is_serialized_value,
 };
 
 /// The number of significant digits that a spreadsheet keeps.
@@ -53,6 +52,7 @@ impl RowValues {
         let parsed = self.parse_value(Field::Type, parse_identifier_type);
         parsed.is_ok_and(|parsed| parsed.or(options.identifier_type) == Some(IdentifierType::Phone))
             && self.get_value(Field::Country).is_none()
+            && self.get_value(Field::CallingCode).is_none()
             && (self.get_value(Field::Value)).is_some_and(|value| !value.starts_with('+'))
     }
 
@@ -82,6 +82,11 @@ impl RowValues {
         let country = self
             .get_value(Field::Country)
             .or(options.country.as_deref());
+        let (identifier_type, value) = match identifier_type {
+            _ if is_missing_value(text) => (identifier_type, value),
+            IdentifierType::Phone => (identifier_type, self.add_calling_code(value)?),
+            _ => self.add_roll_number(identifier_type, value)?,
+        };
         if let Some(version_1) = &mut identifiers.version_1 {
             let is_java_address = identifier_type == IdentifierType::Ip
                 && matches!(
@@ -133,7 +138,7 @@ impl RowValues {
                 }
             })?;
         // One in a hundred phone numbers has the check digits of a CPF.
-        if self.has_phone_key
+        if (self.get_value(Field::PixKeyType)).is_some_and(is_phone_key_type)
             && (identifier_type, identifier.identifier_type())
                 == (IdentifierType::Pix, IdentifierType::Cpf)
         {
@@ -144,6 +149,57 @@ impl RowValues {
         }
         identifiers.valid.push(identifier);
         Ok(())
+    }
+
+    /// Returns `number` with the row's calling code, unless it has its own.
+    fn add_calling_code<'a>(&self, number: Cow<'a, str>) -> Result<Cow<'a, str>, String> {
+        let Some(code) = self
+            .get_value(Field::CallingCode)
+            .filter(|_| !number.contains('+'))
+        else {
+            return Ok(number);
+        };
+        let digits = code
+            .trim_matches(['\'', '(', ')', '+', ' '])
+            .trim_start_matches("00");
+        let digits = digits.strip_suffix(".0").unwrap_or(digits);
+        if digits.parse::<u16>().is_err() || digits.len() > 4 {
+            return Err(
+                "calling_code: expected a code such as +44; map a column with GB to country".into(),
+            );
+        }
+        let national = number.trim_start_matches('\'');
+        // Some rows have the code in both columns, and some national numbers start with its digits.
+        let (joined, whole) = (format!("+{digits} {national}"), format!("+{national}"));
+        let is_valid = |text: &str| normalize(IdentifierType::Phone, text, None).is_ok();
+        match national.starts_with(digits) && is_valid(&whole) {
+            false => Ok(joined.into()),
+            true if !is_valid(&joined) => Ok(whole.into()),
+            true => Err("phone: the number may or may not start with its calling_code; write it with + and the code".into()),
+        }
+    }
+
+    /// Returns a UK account with the row's roll number, and any other identifier unchanged.
+    fn add_roll_number<'a>(
+        &self,
+        identifier_type: IdentifierType,
+        value: Cow<'a, str>,
+    ) -> Result<(IdentifierType, Cow<'a, str>), String> {
+        let roll_number = (self.get_value(Field::RollNumber)).filter(|text| {
+            Field::Identifier(identifier_type).is_account() && text.contains(|c| c != '0')
+        });
+        let Some(roll_number) = roll_number else {
+            return Ok((identifier_type, value));
+        };
+        let account = normalize(identifier_type, &value, None)
+            .map_err(|cause| format!("{identifier_type}: {cause}"))?;
+        match account.identifier_type() {
+            IdentifierType::UkAccount => {
+                let value = format!("{} roll {roll_number}", account.value());
+                Ok((IdentifierType::UkAccount, value.into()))
+            }
+            _ => Err("roll_number: only a UK account has one; clear the cell".into()),
+        }
     }
 
     /// Rejects a device that the options exclude, that is probably not one ID, or that the file's writer may have altered.
@@ -202,8 +258,8 @@ impl Cell {
     }
 }
 
-/// Returns whether `text`, in the column `name`, says that a Pix key is a phone number.
-pub(super) fn is_phone_key_type(name: &str, text: &str) -> bool {
+/// Returns whether the `pix_key_type` `text` is that of a phone number.
+fn is_phone_key_type(text: &str) -> bool {
     const PHONE_TYPES: [&str; 9] = [
         "phone",
         "phone_number",
@@ -215,13 +271,7 @@ pub(super) fn is_phone_key_type(name: &str, text: &str) -> bool {
         "tel",
         "cellphone",
     ];
-    static KEY_TYPE_NAME: LazyLock<Regex> = LazyLock::new(|| {
-        compile_pattern(
-            r"(?i)(key|chave|pix).*(type|tipo|kind)|(type|tipo|tp).*(key|chave|pix)|^\W*(type|tipo)\W*$",
-        )
-    });
     (PHONE_TYPES.iter()).any(|known| known.eq_ignore_ascii_case(text))
-        && KEY_TYPE_NAME.is_match(name)
 }
 
 /// The types that have spellings which are valid, and which release 0.6.0 rejected.

@@ -8,7 +8,9 @@ use std::{
 };
 
 use super::{
-    MAX_ROW_BYTES, ReadOptions, Row, TextInput, json_rows::parse_json_row, survey::SharedSurvey,
+    MAX_ROW_BYTES, ReadOptions, Row, TextInput,
+    json_rows::parse_json_row,
+    survey::{Purpose, SharedSurvey, Survey},
 };
 use crate::ImportError;
 
@@ -29,9 +31,8 @@ struct Chunk {
 type ParsedChunk = (Vec<Result<Row, ImportError>>, SharedSurvey);
 
 impl Chunk {
-    fn parse_rows(self, options: &ReadOptions, is_sampling: bool) -> ParsedChunk {
-        let survey = SharedSurvey::default();
-        survey.lock().is_sampling = is_sampling;
+    fn parse_rows(self, options: &ReadOptions, purpose: Option<Purpose>) -> ParsedChunk {
+        let survey = Survey::new(purpose);
         let parse_line = |(bytes, line): (&[u8], u64)| {
             let (text, is_utf8) = match str::from_utf8(bytes) {
                 Ok(text) => (text.into(), true),
@@ -49,7 +50,11 @@ impl Chunk {
             .bytes
             .split(|&byte| byte == b'\n')
             .zip(self.first_line..);
-        let rows = lines.filter_map(parse_line).map(Ok);
+        let is_kept = |row: &Row| {
+            survey.lock().skipped.filtered_rows += u64::from(row.values.is_filtered);
+            !row.values.is_filtered
+        };
+        let rows = lines.filter_map(parse_line).filter(is_kept).map(Ok);
         (rows.chain(self.error.map(Err)).collect(), survey)
     }
 }
@@ -116,14 +121,14 @@ impl Iterator for JsonRows {
                 && let Some(chunk) = self.read_chunk()
             {
                 let (options, (sender, receiver)) = (self.options.clone(), mpsc::channel());
-                let is_sampling = self.survey.lock().is_sampling;
+                let purpose = self.survey.lock().purpose;
                 // The send fails only if the reader has been dropped.
-                rayon::spawn(move || drop(sender.send(chunk.parse_rows(&options, is_sampling))));
+                rayon::spawn(move || drop(sender.send(chunk.parse_rows(&options, purpose))));
                 self.pending_chunks.push_back(receiver);
             }
             let parsed = self.pending_chunks.pop_front()?.recv();
             let (rows, survey) = parsed.expect("a panic of the parser aborts the process");
-            (self.survey.lock()).add_json_survey(&survey.lock(), &self.options.columns);
+            (self.survey.lock()).add_json_survey(std::mem::take(&mut survey.lock()));
             self.rows = rows.into_iter();
         }
         self.rows.next()
@@ -148,7 +153,7 @@ mod tests {
         let mut text = String::from_iter((1..=LINE_COUNT).map(format_line));
         assert!(text.len() > CHUNK_BYTES * MAX_PENDING_CHUNKS);
         text += &"x".repeat(MAX_ROW_BYTES + 1);
-        let survey = SharedSurvey::default();
+        let survey = Survey::new(Some(Purpose::Import));
         let mut rows = JsonRows::new(Box::new(Cursor::new(text)), Arc::default(), survey.clone());
         for line in (1..=LINE_COUNT).filter(|line| line % 7 > 0) {
             let row = rows.next().unwrap().unwrap();
@@ -162,7 +167,7 @@ mod tests {
             Some(Err(ImportError::RowTooLong { line, .. })) if line == LINE_COUNT + 1
         ));
         assert!(rows.next().is_none());
-        let keys = survey.lock().describe_keys(&[]).unwrap();
-        assert_eq!(keys, "\"late\" ignored, report_id");
+        let keys = survey.lock().describe_columns(&ReadOptions::default());
+        assert_eq!(keys, "report_id, \"late\" ignored");
     }
 }

@@ -11,10 +11,8 @@ use serde_json::{Value, value::RawValue};
 
 use super::{
     Field, ReadOptions,
-    columns::{check_unique, is_same_name, resolve_column},
+    columns::{check_unique, is_mapped, is_same_name, resolve_column},
     convert::RowValues,
-    identifiers::is_phone_key_type,
-    roles::is_role_entry,
     survey::{SharedSurvey, Survey},
     unmapped_reading::resolve_unmapped_column,
 };
@@ -71,11 +69,16 @@ pub(super) fn parse_json_row(
         options,
         survey: &mut survey.lock(),
         is_exact: is_utf8 && is_exported_line(text),
-        sampled_cells: Vec::new(),
+        leaves: match options.rules.is_empty() {
+            true => Vec::new(),
+            false => list_values(text),
+        },
     };
     let mut values = mapper.map_object(&object, false);
-    let cells = (mapper.sampled_cells.iter()).map(|(name, field, text)| (&**name, *field, &**text));
-    (mapper.survey.samples).add_row(cells, || values.clone(), options);
+    match options.keeps_row(|name| select_values(&mapper.leaves, name)) {
+        Ok(is_kept) => values.is_filtered = !is_kept,
+        Err(cause) => values.defect = Some(cause),
+    }
     values.defect =
         (values.defect.take()).or_else(|| check_nested_defaults(&values, options).err());
     values
@@ -118,6 +121,12 @@ fn check_nested_defaults(row: &RowValues, options: &ReadOptions) -> Result<(), S
         let field = match element.get_value(Field::Type) {
             None if row.get_value(Field::Type).is_some() => Field::Type,
             _ if has_other_country && element.lacks_phone_country(options) => Field::Country,
+            _ if row.get_value(Field::CallingCode).is_some()
+                && element.lacks_phone_country(options) =>
+            {
+                Field::CallingCode
+            }
+            _ if row.get_value(Field::RollNumber).is_some() => Field::RollNumber,
             _ => continue,
         };
         return Err(format!(
@@ -131,8 +140,8 @@ struct ObjectMapper<'a> {
     options: &'a ReadOptions,
     survey: &'a mut Survey,
     is_exact: bool,
-    /// The name, the field and the text of each value, if the survey takes samples.
-    sampled_cells: Vec<(String, Option<Field>, String)>,
+    /// The path and the text of each value of the line, if the options have rules.
+    leaves: Vec<(String, String)>,
 }
 
 impl ObjectMapper<'_> {
@@ -159,55 +168,73 @@ impl ObjectMapper<'_> {
                 true => Err(format!("the key {key:?} occurs twice in one object")),
                 false => Ok(()),
             };
-            let mut is_ignored = false;
-            let name =
-                match is_nested && (self.survey.is_sampling || !self.options.columns.is_empty()) {
-                    true => Cow::Owned(format!("{ELEMENT_PREFIX}{key}")),
-                    false => Cow::Borrowed(&**key),
-                };
+            let name = match is_nested {
+                true => Cow::Owned(format!("{ELEMENT_PREFIX}{key}")),
+                false => Cow::Borrowed(&**key),
+            };
             // An element's key is mapped by its path, and ignored by its path or its name.
             let element_mapping = (self.options.columns.iter()).find(|mapping| {
                 is_nested
                     && (is_same_name(&mapping.column, &name)
                         || mapping.field.is_none() && is_same_name(&mapping.column, key))
             });
-            let mapped_field = element_mapping.and_then(|mapping| mapping.field);
-            if mapped_field.is_some() {
-                self.survey.add_key(&name, false, false);
-            }
-            let is_role = is_nested && element_mapping.is_none() && is_role_entry(key, value.get());
-            let field = (mapped_field.or_else(|| resolve_column(key, mappings)))
-                .or(is_role.then_some(Field::Role));
-            let is_container = value.get().starts_with(['{', '[']);
-            let result = if !is_nested && is_same_name(key, IDENTIFIERS_KEY) {
-                check_first_occurrence().and(self.map_identifiers(value, &mut values))
-            } else if is_nested
-                && field == Some(Field::ExpiresAt)
-                && !matches!(value.get(), "null" | "\"\"")
+            let is_mapped = element_mapping.is_some() || is_mapped(key, mappings);
+            let text = value.get();
+            let has_objects = text.trim_start_matches(['[', ' ']).starts_with('{');
+            let field = match element_mapping {
+                Some(mapping) => mapping.field,
+                None if is_nested && is_same_name(key, "role") => Some(Field::Role),
+                // An object such as `device` has its ID under a key of its own.
+                None => resolve_column(key, mappings).filter(|_| is_mapped || !has_objects),
+            };
+            let is_identifier_list = text == "[]" || has_objects && text.starts_with('[');
+            let result = if !is_nested
+                && !is_mapped
+                && is_identifier_list
+                && is_same_name(key, IDENTIFIERS_KEY)
             {
-                Err(format!(
-                    "expires_at: the value cannot apply to one element of {IDENTIFIERS_KEY}; put it in the row"
-                ))
-            } else if is_role && !value.get().starts_with('"') && value.get() != "null" {
+                check_first_occurrence().and(self.map_identifiers(value, &mut values))
+            } else if is_nested && field == Some(Field::ExpiresAt) {
+                match text {
+                    "null" | "\"\"" => Ok(()),
+                    _ => Err(format!(
+                        "expires_at: the value cannot apply to one element of {IDENTIFIERS_KEY}; put it in the row"
+                    )),
+                }
+            } else if is_nested
+                && field == Some(Field::Role)
+                && !is_mapped
+                && !text.starts_with('"')
+                && text != "null"
+            {
                 // An import rejects it, and a screening needs no role.
-                values.insert(Field::Role, value.get(), false);
+                values.insert(Field::Role, text, false);
                 Ok(())
-            } else if let Some(field) =
-                field.filter(|field| !is_nested || is_part_of_identifier(*field))
+            } else if let Some(field) = field
+                .filter(|field| !is_nested || field.spells_identifier() || *field == Field::Role)
             {
                 fields.push(field);
-                check_first_occurrence().and(self.map_value(&name, Some(field), value, &mut values))
-            } else if is_same_name(key, "state") && value.get() == r#""retracted""# {
-                Err("state: the report was retracted".to_owned())
+                check_first_occurrence().and(self.map_value(
+                    &name,
+                    field,
+                    is_mapped,
+                    value,
+                    &mut values,
+                ))
+            } else if is_same_name(key, "state") && text == r#""retracted""# {
+                self.map_scalar(&name, None, is_mapped, value, &mut values)
+                    .and(Err("state: the report was retracted".to_owned()))
+            } else if text.starts_with(['{', '[']) && element_mapping.is_none() {
+                self.map_container(&name, value, &mut values, &mut fields)
             } else {
-                is_ignored = true;
-                match (element_mapping, is_container) {
-                    (Some(_), _) => Ok(()),
-                    (None, true) => self.map_container(&name, value, &mut values, &mut fields),
-                    (None, false) => self.map_value(&name, None, value, &mut values),
-                }
+                self.map_scalar(
+                    &name,
+                    None,
+                    is_mapped && field.is_none(),
+                    value,
+                    &mut values,
+                )
             };
-            self.survey.add_key(key, is_nested, is_ignored);
             values.defect = values.defect.or(result.err());
         }
         values.defect = values.defect.or(check_unique(&fields).err());
@@ -218,38 +245,53 @@ impl ObjectMapper<'_> {
     fn map_value(
         &mut self,
         name: &str,
-        field: Option<Field>,
+        field: Field,
+        is_mapped: bool,
         value: &RawValue,
         values: &mut RowValues,
     ) -> Result<(), String> {
         let text = value.get();
-        if matches!(field, Some(Field::Identifier(_))) && text.starts_with('[') {
+        if field.is_identifier() && text.starts_with('[') {
             for element in serde_json::from_str::<Vec<&RawValue>>(text).unwrap_or_default() {
-                self.map_scalar(name, field, element, values)?;
+                self.map_scalar(name, Some(field), is_mapped, element, values)?;
             }
             return Ok(());
         }
-        self.map_scalar(name, field, value, values)
+        self.map_scalar(name, Some(field), is_mapped, value, values)
     }
 
     fn map_scalar(
         &mut self,
         name: &str,
         field: Option<Field>,
+        is_mapped: bool,
         value: &RawValue,
         values: &mut RowValues,
     ) -> Result<(), String> {
-        let text = value.get();
-        let key = name.strip_prefix(ELEMENT_PREFIX).unwrap_or(name);
-        values.has_phone_key |= is_phone_key_type(key, text.trim_matches('"'));
-        if self.survey.is_sampling {
-            let text = serde_json::from_str(text).unwrap_or_else(|_| text.to_owned());
-            self.sampled_cells.push((name.to_owned(), field, text));
+        if self.survey.purpose.is_some() {
+            (self.survey).add_json_value(
+                name,
+                field,
+                is_mapped,
+                &format_value(value),
+                self.options,
+            );
         }
-        field.map_or(Ok(()), |field| insert_value(values, field, value))
+        let Some(field) = field else {
+            return Ok(());
+        };
+        if let Some(rule) = self.options.find_rule(name) {
+            let text = format_value(value);
+            let new_text = rule.rewrite_value(&text, |name| select_values(&self.leaves, name))?;
+            if new_text != text {
+                values.insert(field, &new_text, true);
+                return Ok(());
+            }
+        }
+        insert_value(values, field, value)
     }
 
-    /// Reads the values in the object or array `container` that `--column` names like `payee.iban`.
+    /// Reads the values in the object or array `container` that a mapping names like `payee.iban`.
     fn map_container(
         &mut self,
         key: &str,
@@ -258,30 +300,27 @@ impl ObjectMapper<'_> {
         fields: &mut Vec<Field>,
     ) -> Result<(), String> {
         let mappings = &self.options.columns;
-        if mappings.is_empty() && !self.survey.is_sampling {
+        if mappings.is_empty() && self.survey.purpose.is_none() {
             return Ok(());
         }
-        let is_mapped =
-            |name: &str| (mappings.iter()).any(|mapping| is_same_name(&mapping.column, name));
-        let mut leaves = Vec::new();
+        let (mut leaves, mut result) = (Vec::new(), Ok(()));
         list_leaves(key.to_owned(), container, MAX_NESTING_DEPTH, &mut leaves);
         for (name, value) in leaves {
             let mut parents = name.match_indices('.').map(|(index, _)| &name[..index]);
-            if is_mapped(&name) {
+            let leaf_result = if is_mapped(&name, mappings) {
                 let field = resolve_column(&name, mappings);
                 fields.extend(field);
-                self.survey.add_key(&name, false, field.is_none());
-                self.map_scalar(&name, field, value, values)?;
-            } else if let Some(parent) = parents.rfind(|parent| is_mapped(parent)) {
-                if let Some(field) = resolve_column(parent, mappings) {
-                    self.survey.add_key(parent, false, false);
-                    return Err(format!("{field}: expected a string"));
-                }
+                self.map_scalar(&name, field, true, value, values)
+            } else if let Some(parent) = parents.rfind(|parent| is_mapped(parent, mappings)) {
+                let field = resolve_column(parent, mappings);
+                self.map_scalar(parent, field, true, container, values)
             } else {
-                self.map_scalar(&name, None, value, values)?;
-            }
+                self.map_scalar(&name, None, false, value, values)
+            };
+            // The survey needs the remaining keys too.
+            result = result.and(leaf_result);
         }
-        Ok(())
+        result
     }
 
     fn map_identifiers(&mut self, array: &RawValue, values: &mut RowValues) -> Result<(), String> {
@@ -324,21 +363,46 @@ fn list_leaves<'a>(
     }
 }
 
-fn is_part_of_identifier(field: Field) -> bool {
-    use Field::{Country, Role, Type};
-    field.has_identifier_part() || matches!(field, Type | Country | Role)
+/// Returns a string's content, an empty text for `null`, or else the JSON text.
+fn format_value(value: &RawValue) -> Cow<'_, str> {
+    match value.get() {
+        "null" => "".into(),
+        text if !text.starts_with('"') => text.into(),
+        text if !text.contains('\\') => text[1..text.len() - 1].into(),
+        text => serde_json::from_str(text).map_or(text.into(), Cow::Owned),
+    }
+}
+
+/// Returns the path and the text of each value in the JSON object `text`.
+pub(crate) fn list_values(text: &str) -> Vec<(String, String)> {
+    let mut leaves = Vec::new();
+    for (key, value) in serde_json::from_str(text).map_or(Vec::new(), |Object(entries)| entries) {
+        list_leaves(key, value, MAX_NESTING_DEPTH, &mut leaves);
+    }
+    Vec::from_iter(
+        (leaves.into_iter()).map(|(name, value)| (name, format_value(value).into_owned())),
+    )
+}
+
+/// Returns the values that `leaves`, a result of [`list_values`], has at the path `name`.
+pub(crate) fn select_values<'a>(leaves: &'a [(String, String)], name: &str) -> Vec<&'a str> {
+    let matches = leaves.iter().filter(|(path, _)| is_same_name(path, name));
+    matches.map(|(_, text)| text.trim()).collect()
 }
 
 fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Result<(), String> {
-    use Field::{Amount, AmountMinor, ConfirmedAt, ExpiresAt, Level, ReportId, Revision};
+    use Field::{
+        Amount, AmountMinor, CallingCode, ConfirmedAt, ExpiresAt, Level, ReportId, Revision,
+    };
     let value = serde_json::from_str(value.get())
         .map_err(|_| format!("{field}: invalid JSON string or number"))?;
     match (field, &value) {
         (_, Value::String(text)) => values.insert(field, text, true),
         (_, Value::Null) => values.insert(field, "", false),
-        (ReportId | ConfirmedAt | ExpiresAt | Level | Revision, Value::Number(number))
-            if field != ReportId || !number.is_f64() =>
-        {
+        (
+            ReportId | ConfirmedAt | ExpiresAt | Level | Revision | CallingCode,
+            Value::Number(number),
+        ) if field != ReportId || !number.is_f64() => {
             values.insert(field, &number.to_string(), false);
         }
         (Amount | AmountMinor, Value::Number(number)) => {
@@ -347,10 +411,14 @@ fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Resul
         }
         (_, Value::Number(_)) => {
             return Err(format!(
-                "{field}: expected a string; a JSON number can lose digits"
+                "{field}: expected a string; a JSON number can lose digits, so export it as text"
             ));
         }
-        _ => return Err(format!("{field}: expected a string")),
+        _ => {
+            return Err(format!(
+                "{field}: expected a string; map one key of an object, as in payee.iban, or replace true and false with the mapping's values"
+            ));
+        }
     }
     Ok(())
 }

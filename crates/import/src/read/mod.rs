@@ -2,10 +2,7 @@
 
 mod amount;
 mod category;
-mod column_choice;
-mod column_content;
-mod column_layouts;
-mod column_samples;
+mod column_decisions;
 mod columns;
 mod convert;
 mod csv_defects;
@@ -13,21 +10,23 @@ mod csv_header;
 mod csv_layout;
 mod csv_records;
 mod csv_rows;
+mod csv_table;
 mod date;
 mod derived_ids;
 mod device_format;
+mod harmless_columns;
 mod identifier_rows;
 mod identifiers;
 mod input_file;
 mod json_lines;
 mod json_rows;
+mod mapping;
+mod mapping_draft;
 mod neighbors;
 mod numbered_header;
 mod options;
 mod rejected_rows;
 mod report_id;
-mod role_labels;
-mod roles;
 mod split_reports;
 mod survey;
 mod unmapped_reading;
@@ -46,21 +45,35 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     category::{CategoryLabel, parse_category},
     columns::{ColumnMapping, Field},
-    date::parse_timestamp,
+    date::{parse_time_zone, parse_timestamp},
     device_format::DevicePattern,
     identifier_rows::IdentifierReader,
-    options::{DateOrder, DecimalSeparator, Format, ReadOptions},
+    mapping::ColumnRule,
+    mapping_draft::MappingDraft,
+    options::{DateOrder, DecimalSeparator, Format, ReadOptions, parse_delimiter},
     survey::SkippedRows,
 };
-use self::{
-    column_choice::Purpose, convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows,
-    derived_ids::DerivedIds, input_file::InputFile, json_lines::JsonRows,
-    neighbors::NeighborSurvey, split_reports::SplitReports, survey::SharedSurvey,
-};
 pub(crate) use self::{
-    convert::OMITTED_ID_CAUSE, csv_records::RecordReader, identifier_rows::IdentifierRow,
+    convert::OMITTED_ID_CAUSE,
+    csv_header::JSON_COLUMN,
+    csv_records::RecordReader,
+    identifier_rows::IdentifierRow,
+    input_file::InputFile,
+    json_rows::{list_values, select_values},
 };
-use crate::{ImportError, backup_file::is_backup_header, rejections::REJECTION_COLUMNS};
+use self::{
+    convert::RowValues,
+    csv_rows::CsvRows,
+    derived_ids::DerivedIds,
+    json_lines::JsonRows,
+    neighbors::NeighborSurvey,
+    split_reports::SplitReports,
+    survey::{Purpose, SharedSurvey, Survey},
+};
+use crate::{
+    ImportError, backup_file::is_backup_header, rejections::REJECTION_COLUMNS,
+    screen::is_result_header,
+};
 pub(crate) use derived_ids::FormerReport;
 
 /// Longest row, and the length of the prefix in which a CSV header is searched.
@@ -144,7 +157,9 @@ pub struct ReportReader {
     pub(crate) input: InputFile,
     pub(crate) options: Arc<ReadOptions>,
     pub(crate) header: Vec<String>,
-    column_summary: Option<String>,
+    /// The field of each column of `header`.
+    fields: Vec<Option<Field>>,
+    column_summary: String,
     pub(crate) bytes_read: Arc<AtomicU64>,
     continues_oversized_group: bool,
     /// Whether the last row that was read may be part of the next report.
@@ -160,64 +175,64 @@ pub struct ReportReader {
 }
 
 impl ReportReader {
-    /// Opens `path` and, for CSV, finds and checks the header. A regular file is read in full, to
-    /// find other headers, ignored keys and reports whose rows are not adjacent: once, or twice if
+    /// Opens the regular file `path`, and checks its columns. It is read in full, to
+    /// find other headers, unknown keys and reports whose rows are not adjacent: once, or twice if
     /// an ID recurs or a row without one has a Java-form address.
     pub fn open(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
         Self::open_input(&InputFile::new(path)?, options)
     }
 
     fn open_input(input: &InputFile, mut options: ReadOptions) -> Result<Self, ImportError> {
-        let open_reader = |is_needed| Self::open_rows(input, options.clone(), is_needed);
-        let mut reader = open_reader(|_| true)?;
-        let Some(input_bytes) = input.get_length() else {
-            return Ok(reader);
-        };
-        let id_reader = open_reader(|field| *field == Field::ReportId)?;
+        let open_reader = || Self::open_rows(input, options.clone(), |_| true, None);
+        let mut reader = open_reader()?;
+        let is_id = |field: &Field| *field == Field::ReportId;
+        let id_reader = Self::open_rows(input, options.clone(), is_id, Some(Purpose::Import))?;
         let survey = id_reader.survey.clone();
-        survey.lock().is_sampling = true;
-        let mut derived_ids = DerivedIds::default();
+        let (mut derived_ids, mut group_count) = (DerivedIds::default(), 0);
         let inspect_group = |group: &RowGroup| {
+            group_count += 1;
             reader.neighbors.add_group(group);
             derived_ids.add_group(group, &options);
         };
-        reader.split_reports = SplitReports::find(
-            id_reader,
-            || open_reader(|_| true),
-            input_bytes,
-            inspect_group,
-        )?;
-        derived_ids.find_shared_ids(|| open_reader(|_| true))?;
+        reader.split_reports =
+            SplitReports::find(id_reader, open_reader, input.get_length(), inspect_group)?;
+        derived_ids.find_shared_ids(open_reader)?;
         reader.derived_ids = Arc::new(derived_ids);
         let survey = survey.lock();
-        let inferred_mappings =
-            (survey.infer_mappings(&options)).map_err(ImportError::InvalidMapping)?;
-        if !inferred_mappings.is_empty() {
-            options.columns.extend(inferred_mappings);
+        let api_mappings = survey.list_api_mappings(&options);
+        if !api_mappings.is_empty() {
+            options.columns.extend(api_mappings);
             return Self::open_input(input, options);
         }
-        if !reader.has_rejections {
-            (survey.samples.check_columns(&options, Purpose::Import))
-                .and_then(|()| survey.samples.check_roles(&options))
-                .map_err(ImportError::InvalidMapping)?;
-        }
-        reader.has_id_key = survey.has_id_key(&options.columns);
-        reader.skipped_rows = survey.skipped.clone();
-        if let Some(keys) = survey.describe_keys(&options.columns) {
-            // The rejected rows of a file need not have all of its keys.
-            if !reader.has_rejections {
-                (survey.check_keys(&options.columns)).map_err(ImportError::InvalidMapping)?;
-            }
-            reader.column_summary = Some(keys);
+        reader.apply_survey(&survey, group_count)?;
+        let has_ids = survey.has_row_field(Field::ReportId);
+        reader.has_id_key = has_ids && survey.header.is_none();
+        if !has_ids {
+            reader.column_summary += ", report_id derived from each row's content";
         }
         Ok(reader)
     }
 
-    /// CSV columns whose field is not `is_needed` are ignored.
+    /// Checks the columns in `survey`, which is of the whole input, and keeps their description.
+    fn apply_survey(&mut self, survey: &Survey, row_count: u64) -> Result<(), ImportError> {
+        survey.check_columns(&self.options, !self.has_rejections)?;
+        self.skipped_rows = survey.skipped.clone();
+        self.column_summary = survey.describe_columns(&self.options);
+        if row_count == 0 && survey.skipped.filtered_rows > 0 {
+            return Err(ImportError::InvalidMapping(format!(
+                "the mapping keeps no row; correct the values of keep, unless the file has nothing to read; columns: {}",
+                self.column_summary
+            )));
+        }
+        Ok(())
+    }
+
+    /// CSV columns whose field is not `is_needed` are ignored. With a `purpose`, the pass surveys the columns.
     fn open_rows(
         input_file: &InputFile,
         mut options: ReadOptions,
         is_needed: FieldFilter,
+        purpose: Option<Purpose>,
     ) -> Result<Self, ImportError> {
         let path = &*input_file.path;
         let bytes_read = Arc::new(AtomicU64::new(0));
@@ -235,30 +250,30 @@ impl ReportReader {
             .take(MAX_ROW_BYTES as u64)
             .read_to_end(&mut prefix))
         .map_err(ImportError::for_file(path))?;
-        // The file of rejected rows is imported with the options of the file that they came from.
-        if prefix.starts_with(REJECTION_COLUMNS.join(",").as_bytes()) {
+        // Rejected rows and a screening's result are read with the options of the file that they came from.
+        if prefix.starts_with(REJECTION_COLUMNS.join(",").as_bytes()) || is_result_header(&prefix) {
             (options.format, options.delimiter) = (Some(Format::Csv), Some(b','));
-            options.header_line = None;
+            (options.header_line, options.has_header) = (Some(1), None);
         }
         let format = select_format(path, &prefix, &options)?;
 
         let input = Box::new(BufReader::new(Cursor::new(prefix.clone()).chain(text)));
         let options = Arc::new(options);
-        let survey = SharedSurvey::default();
+        let survey = Survey::new(purpose);
         let mut has_rejections = false;
-        let (header, column_summary, rows): (_, _, RowIterator) = match format {
+        let (header, fields, rows): (_, _, RowIterator) = match format {
             Format::Csv => {
                 let rows = CsvRows::open(&prefix, input, &options, is_needed, survey.clone())?;
                 has_rejections = rows.has_rejections;
                 (
                     rows.layout.header.clone(),
-                    (!rows.has_json_rows).then(|| rows.describe_columns()),
+                    rows.layout.fields.clone(),
                     Box::new(rows),
                 )
             }
             Format::JsonLines => (
                 vec![JSON_COLUMN.to_owned()],
-                None,
+                vec![None],
                 Box::new(JsonRows::new(input, options.clone(), survey.clone())),
             ),
         };
@@ -267,7 +282,8 @@ impl ReportReader {
             input: input_file.clone(),
             options,
             header,
-            column_summary,
+            fields,
+            column_summary: String::new(),
             bytes_read,
             continues_oversized_group: false,
             may_continue_group: false,
@@ -282,8 +298,8 @@ impl ReportReader {
     }
 
     /// Returns which columns or JSON keys are read as which fields, and which are ignored.
-    pub fn column_summary(&self) -> Option<&str> {
-        self.column_summary.as_deref()
+    pub fn column_summary(&self) -> &str {
+        &self.column_summary
     }
 
     /// Returns the rows of a regular file that hold no report.

@@ -6,7 +6,7 @@ use encoding_rs::Encoding;
 use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_api::{Category, IdentifierType};
 
-use super::{CategoryLabel, ColumnMapping, DevicePattern};
+use super::{CategoryLabel, ColumnMapping, ColumnRule, DevicePattern, Field};
 
 /// The format of an input or export file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -60,16 +60,24 @@ pub struct ReadOptions {
     pub delimiter: Option<u8>,
     /// The line of the CSV header, from 1. All lines above it are skipped.
     pub header_line: Option<u64>,
+    /// `Some(false)` for a CSV file whose first row is data. Its columns are named `#1`, `#2` and so on.
+    pub has_header: Option<bool>,
     /// By default, a device that looks like text needs other evidence that its row is data.
     pub device_pattern: Option<DevicePattern>,
     /// Columns or JSON keys that do not have their field's name.
     pub columns: Vec<ColumnMapping>,
+    /// The filters, replacements and joins of the mapping file.
+    pub rules: Vec<ColumnRule>,
+    /// The columns by which the comparison of two screenings tells rows apart. By default all do.
+    pub row_key: Vec<String>,
+    /// Whether `columns` has the entries of a mapping file, which replace no other column.
+    pub has_mapping_file: bool,
     /// Values of the category column that do not have their category's name.
     pub category_labels: Vec<CategoryLabel>,
     /// See [`DateOrder`].
     pub date_order: Option<DateOrder>,
-    /// The time zone of a date without a UTC offset.
-    pub time_zone: TimeZone,
+    /// The time zone of a date without a UTC offset. By default UTC, unless the file names another.
+    pub time_zone: Option<TimeZone>,
     /// See [`DecimalSeparator`].
     pub decimal_separator: Option<DecimalSeparator>,
     /// The type of a `value` that has none.
@@ -93,11 +101,15 @@ impl Default for ReadOptions {
             encoding: encoding_rs::UTF_8,
             delimiter: None,
             header_line: None,
+            has_header: None,
             device_pattern: None,
+            rules: Vec::new(),
+            row_key: Vec::new(),
+            has_mapping_file: false,
             columns: Vec::new(),
             category_labels: Vec::new(),
             date_order: None,
-            time_zone: TimeZone::UTC,
+            time_zone: None,
             decimal_separator: None,
             identifier_type: None,
             country: None,
@@ -106,5 +118,26 @@ impl Default for ReadOptions {
             currency: None,
             skip_invalid: false,
         }
+    }
+}
+
+impl ReadOptions {
+    /// Returns the time zone of a date without a UTC offset.
+    pub fn get_time_zone(&self) -> &TimeZone {
+        static DEFAULT_ZONE: TimeZone = TimeZone::UTC;
+        self.time_zone.as_ref().unwrap_or(&DEFAULT_ZONE)
+    }
+
+    pub(super) fn maps_field(&self, field: Field) -> bool {
+        (self.columns.iter()).any(|mapping| mapping.field == Some(field))
+    }
+}
+
+/// Parses the value of `--delimiter`.
+pub fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        [byte] if !b"\"\r\n".contains(byte) => Ok(*byte),
+        _ => Err("expected `tab`, or one ASCII character that is not a quote or newline"),
     }
 }

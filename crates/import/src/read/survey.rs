@@ -1,47 +1,154 @@
-//! What a pass over the whole input shows about the lines and keys that are not imported.
+//! What a pass over the whole input shows about its columns, and about the lines that are not read.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::HashMap, sync::Arc};
 
+use jiff::tz::{TimeZone, offset};
+use nilhaven_identifier::is_missing_value;
 use parking_lot::Mutex;
 use serde::Serialize;
-use strsim::normalized_damerau_levenshtein;
 
 use super::{
-    ColumnMapping, Field,
-    column_samples::ColumnSamples,
-    columns::{check_mappings, describe_column, is_same_name, resolve_column},
-    json_rows::IDENTIFIERS_KEY,
+    DateOrder, Field, ReadOptions,
+    columns::{describe_column, is_same_name},
+    date::{names_time_zone, parse_timestamp},
+    harmless_columns::{Content, classify_name},
+    json_rows::ELEMENT_PREFIX,
 };
 
 const MAX_LISTED_LINES: usize = 100;
-/// Bounds the memory for a file whose keys are data. Keys with a field are always kept.
-const MAX_IGNORED_KEYS: usize = 200;
-/// The fraction of its characters that a mistyped key has right.
-const MIN_TYPO_SIMILARITY: f64 = 0.7;
+/// The number of distinct values that are kept of a column.
+pub(super) const MAX_VALUES: usize = 13;
+/// Bounds the memory for a JSON file whose keys are data.
+const MAX_UNKNOWN_KEYS: usize = 1000;
 
 pub(super) type SharedSurvey = Arc<Mutex<Survey>>;
 
-/// The titles, repeated headers, rules, comments and footers of a CSV file. Empty rows do not count.
+/// What the file is read for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Purpose {
+    /// Only a suspect's identifiers may be read.
+    Import,
+    /// Every identifier must be read, since the ignored one may be flagged.
+    Screening,
+}
+
+/// The rows of a file that are not read. Empty rows do not count.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct SkippedRows {
-    /// Their number.
+    /// The number of titles, repeated headers, rules, comments and footers of a CSV file.
     pub skipped_rows: u64,
     /// The lines of the first 100.
     pub first_skipped_lines: Vec<u64>,
+    /// The number of rows that the mapping's filter does not keep.
+    pub filtered_rows: u64,
+}
+
+/// A CSV column, or the path of a JSON value.
+#[derive(Clone)]
+pub(super) struct Column {
+    /// The name by which a mapping addresses it: `title`, or a position such as `#3`.
+    pub name: String,
+    /// Its name in the file.
+    pub title: String,
+    pub field: Option<Field>,
+    /// Whether an option or the mapping file names it.
+    pub is_mapped: bool,
+    /// What it may have, if it is neither read nor mapped, and its title is harmless.
+    pub harmless_content: Option<Content>,
+    /// Its first value that `harmless_content` does not allow.
+    pub unexpected_value: Option<String>,
+    /// Its first distinct values.
+    pub values: Vec<String>,
+    pub value_count: u64,
+    /// Whether it has a marker such as `NULL`, or is empty in a CSV row that starts a report.
+    pub has_gaps: bool,
+    /// Whether the file names a time zone for it, and no option does.
+    needs_offset: bool,
+    /// Whether it `needs_offset`, and a time has none.
+    pub lacks_offset: bool,
+}
+
+impl Column {
+    pub fn is_in_element(&self) -> bool {
+        self.name.starts_with(ELEMENT_PREFIX)
+    }
+
+    /// Returns whether `values` has all of the column's values, and each satisfies `predicate`.
+    pub fn has_only(&self, predicate: impl Fn(&str) -> bool) -> bool {
+        self.values.len() < MAX_VALUES && self.values.iter().all(|text| predicate(text))
+    }
+
+    pub fn add_value(&mut self, text: &str) {
+        let is_settled = self.values.len() == MAX_VALUES
+            && (self.harmless_content.is_none() || self.unexpected_value.is_some())
+            && !self.needs_offset;
+        if is_settled {
+            return;
+        }
+        let text = text.trim();
+        if self
+            .harmless_content
+            .is_some_and(|content| !content.allows_value(text))
+            && !is_missing_value(text)
+        {
+            self.unexpected_value.get_or_insert_with(|| text.to_owned());
+        }
+        if self.needs_offset && !self.lacks_offset {
+            let parse_time = |zone| {
+                [DateOrder::DayMonthYear, DateOrder::MonthDayYear]
+                    .into_iter()
+                    .find_map(|order| parse_timestamp(text, Some(order), &zone).ok())
+            };
+            self.lacks_offset = parse_time(TimeZone::UTC) != parse_time(TimeZone::fixed(offset(1)));
+        }
+        if self.values.len() < MAX_VALUES && !text.is_empty() {
+            self.value_count += 1;
+            self.has_gaps |= is_missing_value(text);
+            self.add_distinct_value(text);
+        }
+    }
+
+    fn add_distinct_value(&mut self, text: &str) {
+        if self.values.len() < MAX_VALUES
+            && !self.values.iter().any(|known| known == text)
+            && !is_missing_value(text)
+        {
+            self.values.push(text.to_owned());
+        }
+    }
+}
+
+/// The header of a CSV file.
+#[derive(Clone, Copy)]
+pub(super) struct HeaderPosition {
+    /// 0 if the file has none.
+    pub line: u64,
+    pub delimiter: u8,
 }
 
 #[derive(Default)]
 pub(super) struct Survey {
+    /// `None` in a pass that fills no `columns`.
+    pub purpose: Option<Purpose>,
     pub skipped: SkippedRows,
-    /// Whether this pass fills `samples`.
-    pub is_sampling: bool,
-    pub samples: ColumnSamples,
-    keys: BTreeSet<String>,
-    /// The ignored keys in the elements of `identifiers`.
-    nested_keys: BTreeSet<String>,
+    /// `None` for JSON.
+    pub header: Option<HeaderPosition>,
+    /// Whether a title above the header names a time zone.
+    pub has_zone_title: bool,
+    pub columns: Vec<Column>,
+    /// The index in `columns` of each JSON path.
+    indexes: HashMap<String, usize>,
+    unknown_key_count: usize,
 }
 
 impl Survey {
+    pub fn new(purpose: Option<Purpose>) -> SharedSurvey {
+        Arc::new(Mutex::new(Self {
+            purpose,
+            ..Self::default()
+        }))
+    }
+
     pub fn add_skipped_line(&mut self, line: u64) {
         self.skipped.skipped_rows += 1;
         if self.skipped.first_skipped_lines.len() < MAX_LISTED_LINES {
@@ -49,92 +156,120 @@ impl Survey {
         }
     }
 
-    pub fn add_key(&mut self, key: &str, is_nested: bool, is_ignored: bool) {
-        let keys = match is_nested {
-            true if !is_ignored => return,
-            true => &mut self.nested_keys,
-            false => &mut self.keys,
-        };
-        if !keys.contains(key) && (!is_ignored || keys.len() < MAX_IGNORED_KEYS) {
-            keys.insert(key.to_owned());
+    pub fn create_column(
+        &self,
+        [name, title]: [&str; 2],
+        field: Option<Field>,
+        is_mapped: bool,
+        options: &ReadOptions,
+    ) -> Column {
+        let has_zone = options.time_zone.is_some() || options.maps_field(Field::TimeZone);
+        Column {
+            name: name.to_owned(),
+            title: title.to_owned(),
+            field,
+            is_mapped,
+            harmless_content: (self.purpose.filter(|_| field.is_none() && !is_mapped)).and_then(
+                |purpose| classify_name(title.trim_start_matches(ELEMENT_PREFIX), purpose),
+            ),
+            unexpected_value: None,
+            values: Vec::new(),
+            value_count: 0,
+            has_gaps: false,
+            needs_offset: matches!(field, Some(Field::ConfirmedAt | Field::ExpiresAt))
+                && self.purpose == Some(Purpose::Import)
+                && !has_zone
+                && (self.has_zone_title || names_time_zone(title)),
+            lacks_offset: false,
         }
     }
 
-    /// Adds the keys and the samples of later JSON lines.
-    pub fn add_json_survey(&mut self, later: &Self, mappings: &[ColumnMapping]) {
-        for key in &later.keys {
-            let is_ignored =
-                resolve_column(key, mappings).is_none() && !is_same_name(key, IDENTIFIERS_KEY);
-            self.add_key(key, false, is_ignored);
+    /// Adds the value `text` of the JSON path `name`.
+    pub fn add_json_value(
+        &mut self,
+        name: &str,
+        field: Option<Field>,
+        is_mapped: bool,
+        text: &str,
+        options: &ReadOptions,
+    ) {
+        if !self.indexes.contains_key(name) {
+            self.insert_column(self.create_column([name; 2], field, is_mapped, options));
         }
-        for key in &later.nested_keys {
-            self.add_key(key, true, true);
+        if let Some(&index) = self.indexes.get(name) {
+            self.columns[index].add_value(text);
         }
-        self.samples.add_samples(&later.samples);
     }
 
-    pub fn has_identifiers_key(&self) -> bool {
-        (self.keys.iter()).any(|key| is_same_name(key, IDENTIFIERS_KEY))
-    }
-
-    pub fn has_id_key(&self, mappings: &[ColumnMapping]) -> bool {
-        (self.keys.iter()).any(|key| resolve_column(key, mappings) == Some(Field::ReportId))
-    }
-
-    /// Returns the mappings to a field that match none of the JSON keys.
-    fn list_absent_mappings<'a>(&self, mappings: &'a [ColumnMapping]) -> Vec<&'a ColumnMapping> {
-        let is_absent = |mapping: &&ColumnMapping| {
-            mapping.field.is_some()
-                && !self
-                    .keys
-                    .iter()
-                    .any(|key| is_same_name(key, &mapping.column))
-        };
-        mappings.iter().filter(is_absent).collect()
-    }
-
-    /// Rejects an ambiguous mapping. JSON omits empty values, so one that matches no key is rejected
-    /// only if it is of `report_id`, or if an ignored key may have been meant.
-    pub fn check_keys(&self, mappings: &[ColumnMapping]) -> Result<(), String> {
-        let keys = Vec::from_iter(self.keys.iter().cloned());
-        for ColumnMapping { field, column } in self.list_absent_mappings(mappings) {
-            let cause = format!("--column names {column:?}, which no row has");
-            if *field == Some(Field::ReportId) {
-                return Err(cause);
+    /// An unknown key may be left out, since the others that fill the limit stop the command.
+    fn insert_column(&mut self, column: Column) {
+        if column.field.is_none() && !column.is_mapped && column.harmless_content.is_none() {
+            if self.unknown_key_count == MAX_UNKNOWN_KEYS {
+                return;
             }
-            let may_be_meant = |key: &&str| {
-                !mappings
-                    .iter()
-                    .any(|other| is_same_name(&other.column, key))
-                    && (Field::from_name(key) == *field
-                        || normalized_damerau_levenshtein(
-                            &key.to_lowercase(),
-                            &column.to_lowercase(),
-                        ) >= MIN_TYPO_SIMILARITY)
+            self.unknown_key_count += 1;
+        }
+        self.indexes.insert(column.name.clone(), self.columns.len());
+        self.columns.push(column);
+    }
+
+    /// Adds the survey of later JSON lines.
+    pub fn add_json_survey(&mut self, later: Self) {
+        self.skipped.filtered_rows += later.skipped.filtered_rows;
+        for other in later.columns {
+            let Some(&index) = self.indexes.get(&other.name) else {
+                self.insert_column(other);
+                continue;
             };
-            let ignored_samples =
-                (self.samples.iter()).filter(|(_, sample)| sample.field.is_none());
-            let mut ignored_keys = (keys.iter().map(String::as_str))
-                .filter(|key| resolve_column(key, mappings).is_none())
-                .chain(ignored_samples.map(|(name, _)| name));
-            if let Some(key) = ignored_keys.find(may_be_meant) {
-                return Err(format!("{cause}; map or ignore the key {key:?}"));
+            let column = &mut self.columns[index];
+            for text in &other.values {
+                column.add_distinct_value(text);
             }
+            column.value_count += other.value_count;
+            column.lacks_offset |= other.lacks_offset;
+            column.unexpected_value = column.unexpected_value.take().or(other.unexpected_value);
         }
-        check_mappings(&keys, mappings)
     }
 
-    /// Returns which JSON keys are read as which fields, and which are ignored.
-    pub fn describe_keys(&self, mappings: &[ColumnMapping]) -> Option<String> {
-        let describe_key = |key: &String| match is_same_name(key, IDENTIFIERS_KEY) {
-            true => key.clone(),
-            false => describe_column(key, resolve_column(key, mappings)),
+    /// Returns whether `field` is read from a column, or from a key outside the elements of `identifiers`.
+    pub fn has_row_field(&self, field: Field) -> bool {
+        (self.columns.iter()).any(|column| column.field == Some(field) && !column.is_in_element())
+    }
+
+    /// Returns whether a column is named `name`, or is nested in a JSON key of that name.
+    pub fn has_column(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| {
+            let mut parents = column
+                .name
+                .match_indices('.')
+                .map(|(end, _)| &column.name[..end]);
+            [&column.name, &column.title]
+                .iter()
+                .any(|own| is_same_name(own, name))
+                || self.header.is_none() && parents.any(|parent| is_same_name(parent, name))
+        })
+    }
+
+    /// Returns which columns are read as which fields, which are ignored, and what a filter skips.
+    pub fn describe_columns(&self, options: &ReadOptions) -> String {
+        let describe = |column: &Column| {
+            let rule = options.find_rule(&column.name);
+            let is_joined =
+                (options.rules.iter()).any(|rule| rule.joined_columns.contains(&column.name));
+            let description = match column.field {
+                None if is_joined => format!("{:?} joined", column.name),
+                None if rule.is_some() => format!("{:?} as a filter", column.name),
+                field => describe_column(&column.name, field),
+            };
+            let is_skipped = |text: &&String| rule.is_some_and(|rule| !rule.keeps_value(text));
+            match Vec::from_iter(column.values.iter().filter(is_skipped))[..] {
+                [] => description,
+                ref values => format!("{description} that skips {values:?}"),
+            }
         };
-        let nested = (self.nested_keys.iter())
-            .map(|key| describe_column(&format!("{IDENTIFIERS_KEY}[].{key}"), None));
-        let absent = (self.list_absent_mappings(mappings).into_iter())
+        let absent = (options.columns.iter())
+            .filter(|mapping| mapping.field.is_some() && !self.has_column(&mapping.column))
             .map(|mapping| format!("{:?} in no row", mapping.column));
-        let parts = self.keys.iter().map(describe_key).chain(nested);
-        (!self.keys.is_empty()).then(|| Vec::from_iter(parts.chain(absent)).join(", "))
+        Vec::from_iter(self.columns.iter().map(describe).chain(absent)).join(", ")
     }
 }

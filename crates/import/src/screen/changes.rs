@@ -1,48 +1,28 @@
 //! Lists the rows of a result that differ from an earlier result.
 //!
-//! Rows of different customers can have the same identifiers, and so the same key. The other columns tell
-//! them apart, except those whose values change between screenings, such as a balance. An omitted flag is
-//! worse than a false alarm, so a column counts unless both results show that it is volatile.
+//! Rows of different customers can have the same identifiers, and so the same key. The mapping's `row_key`
+//! tells them apart. Without one, all other columns do, since an omitted flag is worse than a false alarm.
 
 use std::{
-    collections::BTreeMap,
     fs::File,
-    hash::{BuildHasher, Hash},
+    hash::BuildHasher,
     io::{BufReader, Read, Write},
     path::{Path, PathBuf},
-    sync::LazyLock,
 };
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use foldhash::{HashMap, HashSet, quality::FixedState};
-use regex::Regex;
+use foldhash::{HashMap, quality::FixedState};
 
-use super::results::{PREVIOUS_COLUMNS, write_record};
-use crate::{AtomicFile, ImportError, read::RecordReader};
+use super::results::{PREVIOUS_COLUMNS, rename_column, write_record};
+use crate::{
+    AtomicFile, IdentifierReader, ImportError,
+    read::{JSON_COLUMN, RecordReader, list_values, select_values},
+};
 
 /// The `verdict` and `flagged_by` of a row that nobody flags.
 const UNFLAGGED: [&str; 2] = ["clear", "0"];
 /// A spreadsheet saves a result with the delimiter of its locale.
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
-/// The number of keys whose rows show which columns change.
-const SAMPLE_KEYS: usize = 1_000;
-/// A column of dates or amounts is volatile if more than one in this many rows has a new value.
-const ROWS_PER_CHANGE: usize = 50;
-/// Any column is volatile if most rows have a new value, unless fewer rows than this were compared.
-const MIN_ROWS_FOR_MAJORITY: usize = 20;
-
-/// Matches an empty cell, a date, a timestamp and a decimal amount.
-static DATE_OR_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
-    let date = r"(?:[0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})(?:[T ][0-9]{1,2}:.*)?";
-    Regex::new(&format!(
-        r"^(?:{date}|'?[-+]?[0-9][0-9,. ]*[.,][0-9]{{2}})?$"
-    ))
-    .expect("the pattern is valid")
-});
-
-fn compute_hash(value: impl Hash) -> u64 {
-    FixedState::default().hash_one(value)
-}
 
 /// One row of a result.
 struct ResultRow<'a> {
@@ -50,15 +30,30 @@ struct ResultRow<'a> {
     key: &'a str,
     /// Its `verdict` and `flagged_by`.
     state: [&'a str; 2],
+    row_key: &'a RowKey,
     column_indexes: &'a [usize],
 }
 
+/// What tells apart the rows with one key.
+struct RowKey {
+    columns: Vec<String>,
+    /// If not empty, the only column has JSON objects, of which these values count.
+    json_paths: Vec<String>,
+}
+
 impl ResultRow<'_> {
-    /// Returns a hash for each of the compared columns.
-    fn hash_cells(&self) -> Vec<u64> {
-        Vec::from_iter(
-            (self.column_indexes.iter()).map(|index| compute_hash(self.cells[*index].trim())),
-        )
+    fn compute_identity(&self) -> u64 {
+        let cells =
+            Vec::from_iter((self.column_indexes.iter()).map(|index| self.cells[*index].trim()));
+        let hasher = FixedState::default();
+        match &self.row_key.json_paths[..] {
+            [] => hasher.hash_one((self.key, cells)),
+            paths => {
+                let leaves = list_values(cells[0]);
+                let values = paths.iter().map(|path| select_values(&leaves, path));
+                hasher.hash_one((self.key, Vec::from_iter(values)))
+            }
+        }
     }
 }
 
@@ -98,13 +93,18 @@ impl ResultFile {
         (self.header.iter()).position(|other| other.trim() == name.trim())
     }
 
-    /// Calls `handle_row` for each row. `columns` are the names of the compared columns.
+    /// Calls `handle_row` for each row.
     fn read_rows(
         &self,
-        columns: &[String],
+        row_key: &RowKey,
         mut handle_row: impl FnMut(ResultRow) -> Result<(), ImportError>,
     ) -> Result<(), ImportError> {
-        let column_indexes = Vec::from_iter(columns.iter().flat_map(|name| self.find_column(name)));
+        let column_indexes = Vec::from_iter(
+            row_key
+                .columns
+                .iter()
+                .flat_map(|name| self.find_column(name)),
+        );
         let mut records = open_records(&self.path, self.delimiter)?;
         records.read_record()?;
         while let Some(record) = records.read_record()? {
@@ -122,6 +122,7 @@ impl ResultFile {
                 cells: &record.cells,
                 key,
                 state: [verdict, flagged_by],
+                row_key,
                 column_indexes: &column_indexes,
             })?;
         }
@@ -141,102 +142,58 @@ fn open_records(
     Ok(RecordReader::new(BufReader::new(text), delimiter))
 }
 
-/// The rows with the lowest keys.
-#[derive(Default)]
-struct KeySample {
-    /// The cell hashes by key, or `None` for a key that several rows have.
-    rows: BTreeMap<String, Option<Vec<u64>>>,
-    /// The positions of the compared columns that have had a value other than a date or an amount.
-    text_columns: HashSet<usize>,
-}
-
-impl KeySample {
-    fn add_row(&mut self, row: &ResultRow) {
-        if let Some(hashes) = self.rows.get_mut(row.key) {
-            *hashes = None;
-        } else if self.rows.len() < SAMPLE_KEYS
-            || self
-                .rows
-                .keys()
-                .next_back()
-                .is_some_and(|last| row.key < last.as_str())
-        {
-            self.rows.insert(row.key.to_owned(), Some(row.hash_cells()));
-            for (position, index) in row.column_indexes.iter().enumerate() {
-                if !self.text_columns.contains(&position)
-                    && !DATE_OR_AMOUNT.is_match(row.cells[*index].trim())
-                {
-                    self.text_columns.insert(position);
-                }
-            }
-        }
-        if self.rows.len() > SAMPLE_KEYS {
-            self.rows.pop_last();
-        }
-    }
-
-    /// Returns the positions, among `column_count` compared columns, of those that are not volatile between `self` and `later`.
-    fn find_stable_columns(&self, later: &Self, column_count: usize) -> Vec<usize> {
-        let pairs = Vec::from_iter(
-            (self.rows.iter())
-                .filter_map(|(key, hashes)| hashes.as_ref().zip(later.rows.get(key)?.as_ref())),
-        );
-        let is_volatile = |index: usize| {
-            let change_count = (pairs.iter())
-                .filter(|(earlier, later)| earlier[index] != later[index])
-                .count();
-            if change_count < 2 {
-                return false;
-            }
-            let has_text = [self, later]
-                .iter()
-                .any(|sample| sample.text_columns.contains(&index));
-            let cell_pairs = (pairs.iter()).map(|(earlier, later)| (earlier[index], later[index]));
-            let is_export_label = HashSet::from_iter(cell_pairs).len() == 1;
-            is_export_label
-                || (!has_text && change_count > pairs.len() / ROWS_PER_CHANGE)
-                || (pairs.len() >= MIN_ROWS_FOR_MAJORITY && change_count > pairs.len() / 2)
-        };
-        (0..column_count)
-            .filter(|index| !is_volatile(*index))
-            .collect()
-    }
-}
-
-/// The rows of one key that were not [`UNFLAGGED`].
-struct EarlierRows {
-    state: [String; 2],
-    cell_hashes: Vec<Vec<u64>>,
-}
-
 pub(super) struct EarlierResult {
-    /// The columns that both results have, and that spell no identifier.
-    columns: Vec<String>,
-    rows: HashMap<String, EarlierRows>,
-    sample: KeySample,
+    row_key: RowKey,
+    /// The state of each key that was not [`UNFLAGGED`].
+    states: HashMap<String, [String; 2]>,
+    /// The number of such rows with each identity.
+    row_counts: HashMap<u64, u64>,
 }
 
 impl EarlierResult {
-    /// `columns` are the names of the new result's input columns that spell no identifier.
-    pub fn load(path: &Path, columns: impl Iterator<Item = String>) -> Result<Self, ImportError> {
+    /// `reader` has the input of the new result.
+    pub fn load(path: &Path, reader: &IdentifierReader) -> Result<Self, ImportError> {
         let file = ResultFile::open(path)?;
-        let columns = Vec::from_iter(columns.filter(|name| file.find_column(name).is_some()));
-        let (mut rows, mut sample) = (HashMap::default(), KeySample::default());
-        file.read_rows(&columns, |row| {
-            sample.add_row(&row);
+        let (header, key_names) = (&reader.reader.header, &reader.reader.options.row_key);
+        let is_json = reader.has_json_rows() && !key_names.is_empty();
+        let mut columns = match is_json {
+            true => vec![JSON_COLUMN.to_owned()],
+            false => Vec::from_iter(
+                (reader.list_key_columns().into_iter()).map(|index| rename_column(&header[index])),
+            ),
+        };
+        let is_shared = |name: &String| file.find_column(name).is_some();
+        if let Some(column) = columns
+            .iter()
+            .find(|name| !key_names.is_empty() && !is_shared(name))
+        {
+            return Err(ImportError::RowKeyMissing {
+                path: path.to_owned(),
+                column: column.clone(),
+            });
+        }
+        columns.retain(is_shared);
+        let json_paths = if is_json {
+            key_names.clone()
+        } else {
+            Vec::new()
+        };
+        let row_key = RowKey {
+            columns,
+            json_paths,
+        };
+        let (mut states, mut row_counts) = (HashMap::default(), HashMap::default());
+        file.read_rows(&row_key, |row| {
             if row.state != UNFLAGGED {
-                let earlier = (rows.entry(row.key.to_owned())).or_insert_with(|| EarlierRows {
-                    state: row.state.map(str::to_owned),
-                    cell_hashes: Vec::new(),
-                });
-                earlier.cell_hashes.push(row.hash_cells());
+                (states.entry(row.key.to_owned())).or_insert_with(|| row.state.map(str::to_owned));
+                *row_counts.entry(row.compute_identity()).or_default() += 1;
             }
             Ok(())
         })?;
         Ok(Self {
-            columns,
-            rows,
-            sample,
+            row_key,
+            states,
+            row_counts,
         })
     }
 
@@ -248,31 +205,15 @@ impl EarlierResult {
         byte_order_mark: &str,
     ) -> Result<u64, ImportError> {
         let result = ResultFile::open(result_path)?;
-        let (mut sample, mut later_rows) = (KeySample::default(), Vec::new());
-        result.read_rows(&self.columns, |row| {
-            sample.add_row(&row);
-            if let Some((key, _)) = self.rows.get_key_value(row.key) {
-                later_rows.push((key, row.hash_cells()));
+        let mut later_counts = HashMap::<u64, u64>::default();
+        result.read_rows(&self.row_key, |row| {
+            if self.states.contains_key(row.key) {
+                *later_counts.entry(row.compute_identity()).or_default() += 1;
             }
             Ok(())
         })?;
-        let stable_columns = self.sample.find_stable_columns(&sample, self.columns.len());
-        let identify_row = |key: &str, hashes: &[u64]| {
-            compute_hash((
-                key,
-                Vec::from_iter(stable_columns.iter().map(|index| hashes[*index])),
-            ))
-        };
         // If rows that nothing tells apart have become more, any of them may be the new one.
-        let mut growths = HashMap::<u64, i64>::default();
-        for (key, hashes) in later_rows {
-            *growths.entry(identify_row(key, &hashes)).or_default() += 1;
-        }
-        for (key, earlier) in &self.rows {
-            for hashes in &earlier.cell_hashes {
-                *growths.entry(identify_row(key, hashes)).or_default() -= 1;
-            }
-        }
+        let has_grown = |identity| later_counts.get(&identity) > self.row_counts.get(&identity);
 
         let mut file = AtomicFile::create(changes_path)?;
         (file.write_all(byte_order_mark.as_bytes()))
@@ -283,12 +224,11 @@ impl EarlierResult {
         };
         write_row(&result.header, PREVIOUS_COLUMNS)?;
         let mut change_count = 0;
-        result.read_rows(&self.columns, |row| {
+        result.read_rows(&self.row_key, |row| {
             // A row that is no longer flagged is listed even if its other cells have changed.
-            let is_new =
-                || row.state != UNFLAGGED && growths[&identify_row(row.key, &row.hash_cells())] > 0;
-            let previous = (self.rows.get(row.key).filter(|_| !is_new()))
-                .map(|earlier| earlier.state.each_ref().map(String::as_str));
+            let is_new = || row.state != UNFLAGGED && has_grown(row.compute_identity());
+            let previous = (self.states.get(row.key).filter(|_| !is_new()))
+                .map(|state| state.each_ref().map(String::as_str));
             if row.state == previous.unwrap_or(UNFLAGGED) {
                 return Ok(());
             }

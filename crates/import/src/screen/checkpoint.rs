@@ -6,7 +6,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{ScreenJob, ScreenSummary};
-use crate::{AtomicFile, ImportError, ReadOptions, output::write_json_line};
+use crate::{AtomicFile, ImportError, ReportReader, output::write_json_line};
 
 /// An older screening starts over, since its verdicts would pass for current ones.
 const MAX_AGE: SignedDuration = SignedDuration::from_hours(24);
@@ -25,18 +25,16 @@ pub(super) struct Checkpoint {
 
 impl Checkpoint {
     /// Returns the saved checkpoint if it belongs to `job`, or else deletes it and returns one at the start.
-    pub fn load(job: &ScreenJob, options: &ReadOptions) -> Result<Self, ImportError> {
+    pub fn load(job: &ScreenJob, reader: &ReportReader) -> Result<Self, ImportError> {
         let mut hasher = blake3::Hasher::new_derive_key("nilhaven screening checkpoint v1");
         let settings = (
             env!("CARGO_PKG_VERSION"),
             &job.destination,
             job.skip_invalid,
-            options,
+            &reader.options,
         );
         hasher.update(format!("{settings:?}").as_bytes());
-        fs::File::open(&job.input_path)
-            .and_then(|file| hasher.update_reader(file).map(drop))
-            .map_err(ImportError::for_file(&job.input_path))?;
+        reader.input.hash_content(&mut hasher)?;
         let (fingerprint, now) = (hasher.finalize().to_hex().to_string(), Timestamp::now());
         let partial_file_bytes =
             fs::metadata(job.get_partial_path()).map_or(0, |metadata| metadata.len());

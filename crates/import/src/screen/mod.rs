@@ -18,11 +18,12 @@ use futures::{StreamExt, TryStreamExt};
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::results::is_result_header;
 use self::{
     changes::EarlierResult,
     checkpoint::Checkpoint,
     querier::Querier,
-    results::{ResultWriter, rename_column, select_byte_order_mark},
+    results::{ResultWriter, select_byte_order_mark},
 };
 use crate::{IdentifierReader, ImportError, read::IdentifierRow, upload::stream_batches};
 
@@ -149,10 +150,7 @@ pub async fn screen_file(
         .map(|(earlier_path, changes_path)| {
             // Fails before any query if the directory is not writable.
             crate::AtomicFile::create(changes_path)?;
-            let header = &reader.reader.header;
-            let columns = (reader.list_other_columns().into_iter())
-                .map(|index| rename_column(&header[index]));
-            Ok::<_, ImportError>((EarlierResult::load(earlier_path, columns)?, changes_path))
+            Ok::<_, ImportError>((EarlierResult::load(earlier_path, &reader)?, changes_path))
         })
         .transpose()?;
     let mut writer = ResultWriter::open(
@@ -160,9 +158,7 @@ pub async fn screen_file(
         &reader.reader.header,
         job.skip_invalid,
     )?;
-    let mut checkpoint = Checkpoint::load(job, &reader.reader.options)?;
-    // The checkpoint must have the hash of the content that `reader` has checked.
-    reader.reader.input.check_unchanged()?;
+    let mut checkpoint = Checkpoint::load(job, &reader.reader)?;
     let byte_order_mark = select_byte_order_mark(&job.input_path, &reader.reader.options)?;
     writer.truncate_file(checkpoint.partial_file_bytes, byte_order_mark)?;
     let resume_line = checkpoint.last_line;

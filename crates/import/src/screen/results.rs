@@ -38,6 +38,16 @@ pub(super) fn write_record<'a>(
     writeln!(output, "{}", cells.join(","))
 }
 
+/// Returns whether `prefix`, the start of a file, has the header of a result or of its changes.
+pub(crate) fn is_result_header(prefix: &[u8]) -> bool {
+    let header = prefix
+        .split(|byte| *byte == b'\n')
+        .next()
+        .unwrap_or_default();
+    header.starts_with(format!("{LINE_COLUMN},").as_bytes())
+        && String::from_utf8_lossy(header).contains(&RESULT_COLUMNS[..6].join(","))
+}
+
 /// Returns the name that the input's column `name` has in a result.
 pub(super) fn rename_column(name: &str) -> String {
     let mut own_names = (RESULT_COLUMNS.iter().chain(&PREVIOUS_COLUMNS)).chain([&LINE_COLUMN]);

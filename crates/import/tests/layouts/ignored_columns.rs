@@ -25,82 +25,137 @@ fn format_iban(number: u64) -> String {
     format!("DE{:02}{account}", 98 - remainder)
 }
 
+/// Checks that both commands stop at the column `name` of `content`.
+#[track_caller]
+fn assert_undecided(content: &str, name: &str) {
+    let expected = format!("{name:?}");
+    assert_refusal(content, &[], &expected);
+    let error = check_screening(content, &[]);
+    assert!(
+        error.contains(UNDECIDED) && error.contains(&expected),
+        "{name}: {error}"
+    );
+}
+
 #[test]
-fn a_second_column_is_compared_in_every_row() {
-    type RowFormat = fn(u64, Option<&str>) -> [String; 2];
-    let row_formats: [RowFormat; 5] = [
-        |index, other| {
-            [
-                format_iban(index),
-                other.map_or(format_iban(index), |_| MULE_IBAN.into()),
-            ]
-        },
-        |index, other| {
-            [
-                format_iban(index),
-                other.map_or("cash", |_| MULE_IBAN).into(),
-            ]
-        },
-        |index, other| {
-            [
-                format_iban(index),
-                other.map_or(format!("Shop {index}"), |_| MULE_IBAN.into()),
-            ]
-        },
-        |index, other| {
-            [
-                format!("u{index}@example.org"),
-                other.map_or(format!("U{index}@Example.org"), str::to_owned),
-            ]
-        },
-        |index, other| {
-            [
-                format!("u{index}@example.org"),
-                other.unwrap_or("same").into(),
-            ]
-        },
-    ];
-    for format_row in row_formats {
-        for differing_index in [None, Some(5_000)] {
-            let rows = (1..6_000).map(|index| {
-                format_row(
-                    index,
-                    (Some(index) == differing_index).then_some("mule@example.org"),
-                )
-            });
-            let name = if format_row(1, None)[0].contains('@') {
-                "email"
-            } else {
-                "iban"
-            };
-            let csv = format!("{name},payout\n")
-                + &String::from_iter(rows.clone().map(|row| row.join(",") + "\n"));
-            let json =
-                String::from_iter(rows.map(|[own, other]| {
-                    format!("{{\"{name}\":\"{own}\",\"payout\":\"{other}\"}}\n")
-                }));
-            for content in [csv, json] {
-                let is_refused = open_reader(&content, create_options(&[])).is_err();
-                let error = check_screening(&content, &[]);
-                let expected = differing_index.is_some();
-                assert_eq!(
-                    [is_refused, error.contains("several columns")],
-                    [expected; 2],
-                    "{}",
-                    &content[..99]
-                );
-            }
+fn a_status_a_flag_or_a_code_is_never_harmless() {
+    for (name, value) in [
+        ("status", "open"),
+        ("to_ids", "0"),
+        ("Financial Status", "paid"),
+        ("false_positive", ""),
+        ("dial_code", "+91"),
+        ("country_code", "IN"),
+        ("roll_number", "A481"),
+        ("timezone", "PST"),
+        ("type", "victim"),
+        ("status.name", "Cleared"),
+        ("Customer?", "1"),
+        ("customer", "yes"),
+        ("closed_at", "2024-01-05"),
+        ("%", "5"),
+        ("key_type", "PHONE"),
+        ("value", "12.50"),
+        ("registration", "612 345 678"),
+        ("other", "612345678"),
+        ("Account", OWN_IBAN),
+    ] {
+        assert_undecided(&format!("email,{name}\na@example.org,{value}\n"), name);
+        assert_undecided(
+            &format!(r#"{{"email":"a@example.org","{name}":"{value}"}}"#),
+            name,
+        );
+    }
+    assert_undecided("email,,note\na@example.org,1,x\n", "#2");
+    assert_undecided("email,country,Country\na@example.org,GB,IN\n", "Country");
+    assert_undecided("email,country,country\na@example.org,GB,IN\n", "#3");
+    assert_undecided(
+        r#"{"email":"a@example.org","status":{"name":"Cleared"}}"#,
+        "status.name",
+    );
+    assert_undecided(r#"{"device":{"id":"d-1","os":"ios"}}"#, "device.id");
+}
+
+#[test]
+fn a_status_needs_no_option_only_if_it_affirms_every_report() {
+    for (name, value) in [
+        ("Status", "Confirmed"),
+        ("to_ids", "1"),
+        ("Financial Status", "voided"),
+    ] {
+        let content =
+            format!("report_id,email,{name}\nc-1,a@example.org,{value}\nc-1,b@example.org,\n");
+        assert!(open_reader(&content, create_options(&[])).is_ok());
+        for other in ["", "NULL", "not confirmed", "confirmed?"] {
+            assert_undecided(&format!("{content}c-2,c@example.org,{other}\n"), name);
+        }
+    }
+    assert_refusal(
+        "email,Case ID\na@example.org,c-1\n",
+        &[],
+        "it may be the report_id",
+    );
+}
+
+#[test]
+fn a_name_or_a_note_needs_no_option() {
+    let content = ",Customer ID,First Name,payee_name,E-Mail,Notes,Reviewed by,balance,created_at,City\n\
+        0,100000017,Ann,Bar @ Home,a@example.org,wrote to b@example.org,bo@bank.example,+12345678.90,2024-01-05 10:30:00,Leeds\n";
+    assert_eq!(
+        open_reader(content, create_options(&[])).unwrap().count(),
+        1
+    );
+    assert_eq!(check_screening(content, &[]), "");
+    let content = format!("IBAN,victim_iban\n{MULE_IBAN},{OWN_IBAN}\n");
+    assert!(open_reader(&content, create_options(&[])).is_ok());
+    assert!(check_screening(&content, &[]).contains("\"victim_iban\""));
+}
+
+#[test]
+fn one_identifier_in_any_row_of_a_harmless_column_needs_a_decision() {
+    let rows =
+        Vec::from_iter((1..6_000).map(|index| [format_iban(index), format!("Shop {index}")]));
+    for (name, value) in [
+        ("payee", MULE_IBAN),
+        ("payee", "mule@example.org"),
+        ("payee", "06 12 34 56 78"),
+        ("payee", "12345678"),
+        ("name", "Bo Lind <b@example.org>"),
+        ("customer_id", "+33612345678"),
+        ("note", "mule@example.org"),
+        ("note", "198.51.100.7"),
+        ("description", &format!("paid to {MULE_IBAN}")),
+    ] {
+        let last_row = [OWN_IBAN.to_owned(), value.to_owned()];
+        let list_rows = || rows.iter().chain([&last_row]);
+        let csv = format!("iban,{name}\n")
+            + &String::from_iter(list_rows().map(|row| row.join(",") + "\n"));
+        let json = String::from_iter(
+            list_rows()
+                .map(|[own, other]| format!("{{\"iban\":\"{own}\",\"{name}\":\"{other}\"}}\n")),
+        );
+        for content in [csv, json] {
+            assert_undecided(&content, name);
+            assert_eq!(
+                check_screening(
+                    &content
+                        .replace(&format!(",{value}\n"), ",x\n")
+                        .replace(&format!(":\"{value}\""), ":\"x\""),
+                    &[]
+                ),
+                ""
+            );
         }
     }
 }
 
 #[test]
-fn a_holders_column_is_constant_in_every_row() {
-    let rows =
-        String::from_iter((1..300).map(|index| format!("{OWN_IBAN},{}\n", format_iban(index))));
-    assert_eq!(check_screening(&format!("Account,IBAN\n{rows}"), &[]), "");
-    let content = format!("Account,IBAN\n{rows}{MULE_IBAN},{}\n", format_iban(1));
-    assert_refusal(&content, &[], "several columns");
+fn a_later_header_brings_no_undecided_column() {
+    assert_refusal(
+        "email,note\na@example.org,x\nemail,status\nb@example.org,cleared\n",
+        &[],
+        "line 3 is a header",
+    );
 }
 
 #[test]
@@ -120,9 +175,9 @@ fn a_second_column_is_found_in_any_form_and_beside_any_layout() {
         "email,CPF/CNPJ\na@example.org,271.630.458-08\n",
         &format!("IBAN,Payee phone\n{OWN_IBAN},+44 20 7946 0123\n"),
     ] {
-        assert_refusal(content, &[], "--column ignore=");
+        assert_refusal(content, &[], UNDECIDED);
         assert!(
-            check_screening(content, &[]).contains("--column ignore="),
+            check_screening(content, &[]).contains(UNDECIDED),
             "{content}"
         );
     }
@@ -150,7 +205,7 @@ fn a_screening_ignores_no_kind_of_identifier_unasked() {
         let (content, primary) = (format!("Primary,{name}\n{rows}"), "email=Primary");
         let error = check_screening(&content, &[primary]);
         assert!(
-            error.contains(&format!("--column {field}={name:?}")),
+            error.contains(&format!("decision: {name:?}")),
             "{content}{error}"
         );
         for mapping in [format!("{field}={name}"), format!("ignore={name}")] {
@@ -159,15 +214,6 @@ fn a_screening_ignores_no_kind_of_identifier_unasked() {
         if !["CPF/CNPJ", "VPA"].contains(&name) {
             assert_eq!(read_values(&content, create_options(&[primary])).len(), 1);
         }
-    }
-    let content = "customer,account,name,email,balance,opened,version,reviewed_by,order\n\
-         100000017,12345678,Ann,a@example.org,+1234567.89,2020-01-05,5.12.0.1,bo@bank.example,4111111111111111\n";
-    assert_eq!(check_screening(content, &[]), "");
-    for content in [
-        "email,phone_id,cell_id,login\na@example.org,48120937,234150012345,ann@corp\n",
-        &format!("type,value,account\niban,{OWN_IBAN},12345678\n"),
-    ] {
-        assert_eq!(check_screening(content, &[]), "");
     }
 }
 
@@ -185,53 +231,33 @@ fn a_mapping_hides_no_other_column_from_a_screening() {
         ("device", "d-1,d-2"),
     ] {
         let (content, mapping) = (format!("{field},home\n{values}\n"), format!("{field}=home"));
-        assert!(check_screening(&content, &[&mapping]).contains(&format!("ignore={field:?}")));
+        assert!(check_screening(&content, &[&mapping]).contains(&format!("decision: {field:?}")));
         assert_eq!(read_values(&content, create_options(&[&mapping])).len(), 1);
     }
 }
 
 #[test]
-fn a_screening_recognizes_an_identifier_by_its_layout() {
-    for (name, values, field) in [
-        ("other", "06 12 34 56 78", "phone"),
-        ("contact_number", "0612345678", "phone"),
-        ("payment_method", "4111 1111 1111 1111", "card"),
-        (
-            "instrument",
-            "4111111111111111|5555555555554444|378282246310005",
-            "card",
-        ),
-        ("mac_address", "00:1A:2B:3C:4D:5E", "device"),
-        ("bank_details", "12-34-56 98765432", "uk_account"),
-        ("bank_details", "021000021 48120937", "us_account"),
-        ("payee_account", "12345698765432", "uk_account"),
-        (
-            "payee_account,payee_aba",
-            "48120937,021000021",
-            "account_number",
-        ),
-        ("payee", &format!("Bo Lind {MULE_IBAN}"), "iban"),
-        ("to", "Bo Lind <b@example.org>", "email"),
-        ("pay_to", "bo.lind@okaxis", "upi"),
+fn a_screening_stops_at_an_identifier_in_any_layout() {
+    for (name, value) in [
+        ("other", "06 12 34 56 78"),
+        ("contact_number", "0612345678"),
+        ("payment_method", "4111 1111 1111 1111"),
+        ("mac_address", "00:1A:2B:3C:4D:5E"),
+        ("bank_details", "12-34-56 98765432"),
+        ("payee_account", "12345698765432"),
+        ("payee", &format!("Bo Lind {MULE_IBAN}")),
+        ("to", "Bo Lind <b@example.org>"),
+        ("pay_to", "bo.lind@okaxis"),
     ] {
-        let rows = values.split('|').map(|value| format!("d-1,{value}\n"));
-        let content = format!("device,{name}\n{}", String::from_iter(rows));
-        let error = check_screening(&content, &[]);
-        assert!(
-            error.contains(&format!("--column {field}=")),
-            "{content}{error}"
-        );
+        assert_undecided(&format!("device,{name}\nd-1,{value}\n"), name);
     }
-    let content = "email,balance,opened,zip,case,app,notes\n\
-        a@example.org,612 345 678,05.01.2024,75008,2024-000123,5.12.3.1,wrote to b@example.org\n";
-    assert_eq!(check_screening(content, &[]), "");
 }
 
 #[test]
 fn a_screening_checks_nested_keys() {
     let element =
         format!(r#"{{"identifiers":[{{"type":"device","value":"d-1","payout":"{MULE_IBAN}"}}]}}"#);
-    assert!(check_screening(&element, &[]).contains("--column iban=\"identifiers[].payout\""));
+    assert!(check_screening(&element, &[]).contains("\"identifiers[].payout\""));
     for mapping in ["iban=identifiers[].payout", "ignore=identifiers[].payout"] {
         assert_eq!(check_screening(&element, &[mapping]), "");
     }
@@ -240,7 +266,7 @@ fn a_screening_checks_nested_keys() {
     assert_eq!(read_values(&element, options), [MULE_IBAN, "d-1"]);
 
     let keys = format!(r#"{{"device":"d-1","payees":{{"{MULE_IBAN}":"Bo"}}}}"#);
-    assert!(check_screening(&keys, &[]).contains("identifiers as its keys"));
+    assert!(check_screening(&keys, &[]).contains(UNDECIDED));
     assert_eq!(check_screening(&keys, &["ignore=payees"]), "");
 }
 
@@ -253,7 +279,7 @@ fn an_object_at_a_mapped_path_is_invalid() {
 }
 
 #[test]
-fn an_import_needs_no_option_for_attributes_of_a_case() {
+fn attributes_of_a_case_can_be_ignored() {
     for (identifier, name, value) in [
         ("email,a@example.org", "owner", "ann@bank.example"),
         ("email,a@example.org", "source_email", "ann@bank.example"),
@@ -271,7 +297,7 @@ fn an_import_needs_no_option_for_attributes_of_a_case() {
     let content = format!("iban,beneficiary_bank_lei\n{MULE_IBAN},5493001KJTIIGC8Y1R12\n");
     assert_lines(&content, &[MULE_IBAN], &[], &[]);
     let content = "type,value,payee\nemail,a@example.org,b@example.org\n";
-    assert_refusal(content, &[], "--column ignore=\"payee\"");
+    assert_refusal(content, &[], "decision: \"payee\"");
 }
 
 #[test]
@@ -313,7 +339,13 @@ fn a_victim_is_never_read_as_a_suspect() {
             2
         );
     }
-    for entry in [r#""role":"payee""#, r#""role":"Suspect""#, r#""role":null"#] {
+    let mapping = r#"columns."identifiers[].role" = { field = "identifier_role", values = { payee = "suspect" } }"#;
+    let options = mapping_files::create_mapped_options(mapping);
+    assert_eq!(
+        read_values(&format_body(r#""role":"payee""#), options),
+        ["d-1", "d-2"]
+    );
+    for entry in [r#""role":"Suspect""#, r#""role":null"#] {
         assert_lines(&format_body(entry), &["d-1", "d-2"], &[], &[]);
     }
     assert_lines("device,Role\nd-1,suspect\nd-2,Victim\n", &["d-1"], &[], &[]);
@@ -324,7 +356,7 @@ fn a_victim_is_never_read_as_a_suspect() {
         "device,who\nd-1,fraudster\nd-2,victim\n",
         "device,is_victim\nd-1,false\nd-2,true\n",
     ] {
-        assert_refusal(content, &[], "may mark victims");
+        assert_refusal(content, &[], UNDECIDED);
     }
     assert_lines(
         "device,role,reported_by\nd-1,admin,victim\n",
@@ -343,102 +375,12 @@ fn a_pix_key_that_its_row_calls_a_phone_number_is_no_cpf() {
 }
 
 #[test]
-fn a_screening_notices_one_address_among_many_names() {
-    let rows =
-        String::from_iter((0..5_000).map(|index| format!("u{index}@example.org,Shop {index}\n")));
-    let content = format!("email,payee\n{rows}a@example.org,mule@example.org\n");
-    assert!(check_screening(&content, &[]).contains("--column email=\"payee\""));
-    let other_content = content.replacen("payee", "other", 1);
-    assert!(check_screening(&other_content, &[]).contains("--column email=\"other\""));
-    for harmless_content in [
-        content.replacen("payee", "note", 1),
-        content.replacen("payee", "reviewed_by", 1),
-        content.replace("mule@example.org", "a@example.org"),
-        content.replace("mule@example.org", "Bar @ Home"),
-    ] {
-        assert_eq!(check_screening(&harmless_content, &[]), "");
-    }
-}
-
-#[test]
 fn a_screening_notices_an_account_in_the_columns_of_its_country() {
     for (names, values, account_name) in [
         ("ABA,DDA", "021000021,123456789", "DDA"),
         ("ISPB,Agencia,Conta", "00000000,0123,48211-7", "Conta"),
     ] {
         let error = check_screening(&format!("email,{names}\na@example.org,{values}\n"), &[]);
-        assert!(
-            error.contains(&format!("the column {account_name:?} has identifiers")),
-            "{error}"
-        );
+        assert!(error.contains(&format!("{account_name:?}")), "{error}");
     }
-}
-
-#[test]
-fn a_column_that_is_named_for_tax_numbers_has_no_phone_numbers() {
-    let check_column = |first_column: &str, name: &str| {
-        let (first_name, first_value) = first_column.split_once('=').unwrap();
-        check_screening(
-            &format!("{first_name},{name}\n{first_value},612 345 678\n"),
-            &[],
-        )
-    };
-    for first_column in ["email=a@example.org", "phone=+33123456789"] {
-        for name in ["Tax number", "vat_no", "Steuernummer", "SIREN", "taxNumber"] {
-            assert_eq!(check_column(first_column, name), "", "{name}");
-        }
-        for name in [
-            "taxi",
-            "Tax office phone",
-            "VAT contact",
-            "private",
-            "Tfn",
-            "Tfn nr",
-            "Abn nr",
-        ] {
-            assert_ne!(check_column(first_column, name), "", "{name}");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "the screening stops")]
-fn known_issue_a_grouped_tax_number_under_an_unlisted_name_is_taken_for_a_phone_number() {
-    let content = "email,registration\na@example.org,612 345 678\n";
-    assert_eq!(check_screening(content, &[]), "", "the screening stops");
-}
-
-#[test]
-#[should_panic(expected = "the phone number is ignored")]
-fn known_issue_one_phone_number_among_many_names_is_not_screened() {
-    let rows =
-        String::from_iter((0..9).map(|index| format!("u{index}@example.org,Shop {index}\n")));
-    let content = format!("email,other\n{rows}a@example.org,06 12 34 56 78\n");
-    assert_ne!(
-        check_screening(&content, &[]),
-        "",
-        "the phone number is ignored"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the phone number is ignored")]
-fn known_issue_an_ungrouped_number_under_an_unlisted_name_is_not_screened() {
-    let content = "email,other\na@example.org,612345678\n";
-    assert_ne!(
-        check_screening(content, &[]),
-        "",
-        "the phone number is ignored"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a device like the ID before it")]
-fn known_issue_a_device_after_a_similar_id_under_an_unlisted_name_needs_an_option() {
-    assert_lines(
-        "twin,device,customer\ndev-100,dev-200,C-0\n",
-        &["dev-200"],
-        &[],
-        &[],
-    );
 }

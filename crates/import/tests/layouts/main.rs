@@ -1,6 +1,7 @@
 //! Every line of a file is read under its own columns, rejected, or listed as skipped.
 
 mod ignored_columns;
+mod mapping_files;
 mod mappings;
 mod roles;
 
@@ -8,6 +9,9 @@ use std::fs;
 
 use nilhaven_api::Category;
 use nilhaven_import::{ImportError, ReadOptions, ReportReader};
+
+/// Part of the message with which a command stops at a column.
+const UNDECIDED: &str = "need a decision";
 
 fn create_options(columns: &[&str]) -> ReadOptions {
     ReadOptions {
@@ -27,10 +31,25 @@ fn open_reader(
     ReportReader::open(file.path(), options)
 }
 
-/// Checks the identifiers that are read, and the lines that are rejected and skipped.
+/// Opens `content` with each column ignored at which the import would stop.
+fn open_ignoring_columns(
+    content: impl AsRef<[u8]>,
+    mut options: ReadOptions,
+) -> Result<ReportReader, ImportError> {
+    match open_reader(&content, options.clone()) {
+        Err(ImportError::UndecidedColumns(draft)) => {
+            let names = draft.list_undecided_columns().iter();
+            (options.columns).extend(names.map(|name| format!("ignore={name}").parse().unwrap()));
+            open_reader(content, options)
+        }
+        result => result,
+    }
+}
+
+/// Checks the identifiers that are read, and the lines that are rejected and skipped, once the undecided columns are ignored.
 #[track_caller]
 fn assert_lines(content: &str, values: &[&str], rejected_lines: &[u64], skipped_lines: &[u64]) {
-    let reader = open_reader(content, create_options(&[])).unwrap();
+    let reader = open_ignoring_columns(content, create_options(&[])).unwrap();
     assert_eq!(
         reader.skipped_rows().first_skipped_lines,
         skipped_lines,
@@ -110,7 +129,7 @@ fn a_second_header_with_a_digit_in_a_name_stops_the_import() {
 fn a_row_with_a_digit_and_the_name_of_a_field_is_no_header() {
     let assert_after_rows = |header, row: &str, last_row, last_value: Option<&str>| {
         let content = format!("{header}\n{}{last_row}\n", format!("{row}\n").repeat(60));
-        let reader = open_reader(&content, create_options(&[])).expect(last_row);
+        let reader = open_ignoring_columns(&content, create_options(&[])).expect(last_row);
         let last_report = reader.last().unwrap().unwrap().ok();
         let value = last_report.map(|parsed| parsed.report.identifiers[0].value().to_owned());
         assert_eq!(value.as_deref(), last_value, "{last_row}");
@@ -133,7 +152,7 @@ fn a_serial_number_beside_the_name_of_a_field_is_no_header() {
     let rows = "device,found_by\nKLM0412AB,Analyst\nRUT9921FC,Analyst\n";
     for label in ["Device", "ato;device;vpn"] {
         let content = format!("{rows}ASK1234DE,{label}\n");
-        let reader = open_reader(&content, create_options(&[])).expect(label);
+        let reader = open_ignoring_columns(&content, create_options(&[])).expect(label);
         assert_eq!(reader.filter(|row| matches!(row, Ok(Ok(_)))).count(), 3);
     }
     let cause = "line 4 is a header with other columns";
@@ -217,7 +236,7 @@ fn a_header_with_one_known_name_gives_its_delimiter() {
         assert_lines(content, &["d-1"], &[], &[]);
     }
     assert_refusal("email,notes;device\n", &[], "--delimiter");
-    assert_refusal("│ device_id │\n│ d-1 │\n", &[], "no header");
+    assert_refusal("│ device_id │\n│ d-1 │\n", &[], UNDECIDED);
 }
 
 #[test]
@@ -254,8 +273,8 @@ fn a_misplaced_cell_is_rejected_even_if_the_number_of_cells_fits() {
     let short_rows = "report_id,name,device,notes\na,Ann,d-1\nb,Lind, Bo,d-2\nc, Cy, d-3\n";
     assert_lines(short_rows, &["d-1", "d-3"], &[3], &[]);
     assert_lines("device\nd-1;;\n7\td-2\nd-3\n", &["d-3"], &[2, 3], &[]);
-    assert_lines("device,d-1\ndevice,d-2\n", &[], &[2], &[]);
-    assert_refusal("\"device_id;;\"\n\"d-1;;\"\n", &[], "no header");
+    assert_refusal("device,d-1\ndevice,d-2\n", &[], "line 2 is a header");
+    assert_refusal("\"device_id;;\"\n\"d-1;;\"\n", &[], UNDECIDED);
 }
 
 #[test]
@@ -368,14 +387,20 @@ fn ids_that_a_spreadsheet_changed_are_rejected() {
 fn json_keys_are_listed_and_checked_like_columns() {
     let content = r#"{"email":"a@example.com","email2":"b@example.com"}
 {"expiry":"2030-01-01","identifiers":[{"type":"device","value":"d-1","region":"DE"}]}"#;
-    let reader = open_reader(content, create_options(&["email=email2"])).unwrap();
+    let reader = open_ignoring_columns(content, create_options(&["email=email2"])).unwrap();
     assert_eq!(
-        reader.column_summary().unwrap(),
-        r#""email" ignored, "email2" as email, "expiry" ignored, identifiers, "identifiers[].region" ignored"#
+        reader.column_summary(),
+        r#""email" ignored, "email2" as email, "expiry" ignored, "identifiers[].region" ignored, "identifiers[].type" as type, "identifiers[].value" as value, report_id derived from each row's content"#
     );
     assert_refusal(
         content,
-        &["report_id=caseID", "email=email"],
+        &[
+            "report_id=caseID",
+            "email=email",
+            "ignore=email2",
+            "ignore=expiry",
+            "ignore=region",
+        ],
         "which no row has",
     );
 }
@@ -410,7 +435,7 @@ fn names_that_differ_in_punctuation_are_told_apart() {
     let content = "ID,ID#\ncase-1,d-1\n";
     let reader = open_reader(content, create_options(&["report_id=ID", "device=ID#"])).unwrap();
     assert_eq!(
-        reader.column_summary().unwrap(),
+        reader.column_summary(),
         r#""ID" as report_id, "ID#" as device"#
     );
     assert_refusal(content, &["device=ID#"], "also matches");
@@ -720,7 +745,7 @@ fn misplaced_text_is_not_read_as_a_device() {
             ..create_options(&[])
         };
         let result = open_reader(format!("{name}\nd-1\n"), options);
-        assert!(matches!(result, Err(ImportError::HeaderNotFound { .. })));
+        assert!(matches!(result, Err(ImportError::UndecidedColumns(_))));
     }
 }
 
@@ -776,15 +801,14 @@ fn a_label_ignores_the_separator_before_its_number() {
 #[test]
 fn a_mapped_json_key_may_be_in_no_row_unless_another_key_resembles_it() {
     let content = r#"{"device":"d-1","mobile":"+442079460123","email":"a@example.com"}"#;
-    let reader = open_reader(content, create_options(&["expires_at=Expiry"])).unwrap();
-    assert!(
-        reader
-            .column_summary()
-            .unwrap()
-            .ends_with(r#""Expiry" in no row"#)
-    );
-    assert_refusal(content, &["phone=mobil"], r#"the key "mobile""#);
-    assert_refusal(content, &["email=contact"], r#"the key "email""#);
+    let reader = open_reader(
+        content,
+        create_options(&["expires_at=Expiry", "phone=mobile"]),
+    )
+    .unwrap();
+    assert!(reader.column_summary().contains(r#""Expiry" in no row"#));
+    assert_refusal(content, &["phone=mobil"], r#"decision: "mobile""#);
+    assert_refusal(content, &["email=contact"], r#"decision: "email""#);
     assert!(open_reader(content, create_options(&["phone=mobil", "ignore=mobile"])).is_ok());
 }
 
@@ -919,7 +943,7 @@ fn a_report_whose_other_cells_are_names_of_fields_is_not_the_header() {
     // The rows have valid addresses under either header.
     let content =
         "email,source,signal\na@example.com,Email,Device\nb@example.com,c@example.com,x\n";
-    assert_refusal(content, &[], "\"email\", \"source\"");
+    assert_refusal(content, &[], "\"source\"");
     let content = "device,channel,signal\nfp_8Kq2Wd41,Phone,Card\nfp_9Lr3Xe52,Web,Velocity\n";
     assert_lines(content, &["fp_8Kq2Wd41", "fp_9Lr3Xe52"], &[], &[]);
 }
@@ -974,7 +998,7 @@ fn a_marker_of_a_missing_value_or_a_spreadsheet_error_is_no_report_id() {
 fn a_field_of_the_report_is_rejected_inside_identifiers() {
     let read_row = |entry: &str| {
         let content = format!(r#"{{"identifiers":[{{"type":"device","value":"d-1",{entry}}}]}}"#);
-        let mut reader = open_reader(content, create_options(&[])).unwrap();
+        let mut reader = open_ignoring_columns(content, create_options(&[])).unwrap();
         (reader.next().unwrap().unwrap().err(), reader)
     };
     let (rejections, _) = read_row(r#""expires_at":"2030-01-01""#);
@@ -982,10 +1006,10 @@ fn a_field_of_the_report_is_rejected_inside_identifiers() {
     for entry in [r#""expires_at":"""#, r#""expires_at":null"#] {
         assert_eq!(read_row(entry).0, None, "{entry}");
     }
-    // An identifier's own ID is usual, and is listed as ignored.
+    // An identifier's own ID is not the report's.
     let (rejections, reader) = read_row(r#""report_id":"i-1""#);
     assert_eq!(rejections, None);
-    assert!((reader.column_summary().unwrap()).contains("identifiers[].report_id"));
+    assert!((reader.column_summary()).contains("identifiers[].report_id"));
 }
 
 #[test]
@@ -1064,7 +1088,7 @@ fn a_split_name_with_punctuation_is_not_a_device() {
 fn a_shift_of_every_row_makes_no_other_text_the_device() {
     // Each row has two unquoted case numbers, and omits its note.
     let content = "cases,device,note\nc-1,c-2,d-1\nc-3,c-4,d-2\n";
-    assert_lines(content, &[], &[2, 3], &[]);
+    assert_refusal(content, &[], "decision: \"cases\"");
 }
 
 /// A shift of every row by an unquoted delimiter gives the same cells, so the header decides.
@@ -1075,6 +1099,12 @@ fn a_device_may_resemble_the_id_in_the_previous_column() {
     let content = "report_id,previous_device,device,customer\n1,dev-100,dev-200,C-0\n";
     assert_lines(content, &["dev-200"], &[], &[]);
     assert_lines("replaces,device,note\nd-1,d-2,lost\n", &["d-2"], &[], &[]);
+    assert_lines(
+        "twin,device,customer\ndev-100,dev-200,C-0\n",
+        &["dev-200"],
+        &[],
+        &[],
+    );
 }
 
 #[test]

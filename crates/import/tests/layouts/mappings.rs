@@ -6,9 +6,10 @@ const PAYER: &str = "DE89370400440532013000";
 const PAYEE: &str = "NL91ABNA0417164300";
 const FINGERPRINT: &str = "5d1c7e90a3b24f68b0c1d2e3f4a5";
 
+/// Returns the identifiers once the undecided columns are ignored.
 #[track_caller]
 pub fn read_values(content: &str, options: ReadOptions) -> Vec<String> {
-    let reports = open_reader(content, options)
+    let reports = open_ignoring_columns(content, options)
         .unwrap()
         .flat_map(Result::unwrap);
     let identifiers = reports.flat_map(|parsed| parsed.report.identifiers);
@@ -27,11 +28,7 @@ fn a_second_column_of_accounts_in_any_language_needs_a_choice() {
         "收款人",
     ] {
         let content = format!("Statement\n\nIBAN;{name};Balance\n{PAYER};{PAYEE};910.00\n");
-        assert_refusal(
-            &content,
-            &[],
-            &format!("\"IBAN\", {name:?}; pass --column iban=NAME"),
-        );
+        assert_refusal(&content, &[], &format!("decision: {name:?}"));
         for (mapping, expected) in [
             (&*format!("iban={name}"), PAYEE),
             ("iban=IBAN", PAYER),
@@ -44,7 +41,7 @@ fn a_second_column_of_accounts_in_any_language_needs_a_choice() {
         }
     }
     let content = format!("IBAN,Via,To\n{PAYER},{PAYEE},{PAYEE}\n");
-    assert_refusal(&content, &["ignore=Via"], "\"IBAN\", \"To\";");
+    assert_refusal(&content, &["ignore=Via"], "decision: \"To\"");
 }
 
 #[test]
@@ -66,18 +63,14 @@ fn a_second_column_of_any_type_needs_a_choice() {
         &format!(r#"{{"iban":"{PAYER}","counterparty_iban":"{PAYEE}"}}"#),
         &format!(r#"{{"iban":"{PAYER}","creditor":{{"account":{{"iban":"{PAYEE}"}}}}}}"#),
     ] {
-        assert_refusal(content, &[], "several columns may have the");
+        assert_refusal(content, &[], UNDECIDED);
     }
     let content = "Sort Code,Payee Sort Code,Payee\n12-34-56,65-43-21,12345678\n";
-    assert_refusal(
-        content,
-        &["account_number=Payee"],
-        "--column sort_code=NAME",
-    );
+    assert_refusal(content, &["account_number=Payee"], "\"Payee Sort Code\"");
 }
 
 #[test]
-fn a_column_that_describes_an_identifier_needs_no_choice() {
+fn a_column_that_describes_an_identifier_can_be_ignored() {
     for content in [
         &*format!(
             "iban,iban_country,account_id,account_opened,payee_name\n{PAYEE},NL,12345678,2020-01-05,Bo Lind\n"
@@ -109,15 +102,15 @@ fn a_column_of_device_kinds_is_not_imported() {
             let content = format!(
                 "report_id,device,{name}\nc1,{first},{FINGERPRINT}\nc2,{second},{FINGERPRINT}\n"
             );
-            assert_refusal(&content, &[], &format!("--column device={name:?}"));
+            assert_refusal(&content, &[], &format!("{name:?}"));
         }
         let content = format!("device,device_id\n{first},{FINGERPRINT}\n{second},{FINGERPRINT}\n");
-        assert_refusal(&content, &[], "--column ignore=\"device\"");
+        assert_refusal(&content, &[], "decision: \"device\"");
     }
     assert_refusal(
         &format!("device,fingerprint\nXQ-CT54,{FINGERPRINT}\n"),
         &[],
-        "several columns",
+        UNDECIDED,
     );
 }
 
@@ -219,7 +212,7 @@ fn a_header_line_chooses_among_tables() {
 }
 
 #[test]
-fn a_column_that_is_named_as_the_holders_or_a_victims_needs_no_choice() {
+fn a_holders_or_a_victims_column_is_not_reported() {
     const OTHER: &str = "BE68539007547034";
     let format_file = |name, second| format!("{name},IBAN\n{PAYER},{PAYEE}\n{second},{OTHER}\n");
     for content in [
@@ -229,7 +222,7 @@ fn a_column_that_is_named_as_the_holders_or_a_victims_needs_no_choice() {
         assert_lines(&content, &[PAYEE, OTHER], &[], &[]);
     }
     for content in [format_file("Account", PAYEE), format_file("Paid to", PAYER)] {
-        assert_refusal(&content, &[], "several columns");
+        assert_refusal(&content, &[], UNDECIDED);
     }
 }
 
@@ -253,7 +246,7 @@ fn a_statement_needs_a_choice_whatever_form_its_counterparties_have() {
         ("Omschrijving", &format!("/TRTP/SEPA/IBAN/{PAYEE}/BIC/X")),
     ] {
         let row = format!("{PAYER};{value}\n");
-        assert_refusal(&format!("IBAN;{name}\n{row}{row}"), &[], "several columns");
+        assert_refusal(&format!("IBAN;{name}\n{row}{row}"), &[], UNDECIDED);
     }
     for content in [
         format!("IBAN,Counterparty IBAN\n{PAYER},NL91****4300\n"),
@@ -264,7 +257,7 @@ fn a_statement_needs_a_choice_whatever_form_its_counterparties_have() {
         format!("IBAN,To\n{PAYER},{PAYEE}\n{PAYER},Grocer\n{PAYER},Baker\n"),
         "ip,forwarded\n198.51.100.1,\"203.0.113.5, 198.51.100.1\"\n".to_owned(),
     ] {
-        assert_refusal(&content, &[], "several columns");
+        assert_refusal(&content, &[], UNDECIDED);
     }
 }
 
@@ -281,7 +274,7 @@ fn a_mapped_payee_leaves_no_holder_of_another_account_type() {
 }
 
 #[test]
-fn a_respelling_a_staff_address_or_an_attribute_needs_no_choice() {
+fn a_respelling_a_staff_address_or_an_attribute_can_be_ignored() {
     for content in [
         &*format!("iban,formatted\n{PAYEE},NL91 ABNA 0417 1643 00\n"),
         &format!("iban,BLZ,Kontonummer\n{PAYER},37040044,0532013000\n"),
@@ -327,7 +320,7 @@ fn unlisted_text_beside_fingerprints_is_no_device() {
         assert_lines(&content, &[FINGERPRINT, "356938035643809"], &[3], &[]);
     }
     let content = format!("device,device_id\nTA-1234,{FINGERPRINT}\n");
-    assert_refusal(&content, &[], "--column ignore=\"device\"");
+    assert_refusal(&content, &[], "decision: \"device\"");
 }
 
 #[test]
@@ -340,11 +333,8 @@ fn a_java_form_address_does_not_change_the_id_of_a_row_with_an_alias() {
 
 #[test]
 fn a_choice_that_changes_derived_ids_says_so() {
-    assert_refusal(
-        "device,ip\nFirefox,198.51.100.1\n",
-        &[],
-        "other columns give new reports",
-    );
+    let draft = mapping_files::create_draft("device,ip\nFirefox,198.51.100.1\n", &[]);
+    assert!(draft.get_text().contains("other columns give new reports"));
 }
 
 #[test]
@@ -352,6 +342,11 @@ fn a_holders_column_with_the_same_name_is_not_reported() {
     const OTHER: &str = "BE68539007547034";
     let rows = format!("{PAYER},{PAYEE}\n{PAYER},{OTHER}\n");
     assert_refusal(&format!("IBAN,IBAN\n{rows}"), &[], "column 1 has one IBAN");
+    let options = create_options(&["ignore=#1"]);
+    assert_eq!(
+        read_values(&format!("IBAN,IBAN\n{rows}"), options),
+        [PAYEE, OTHER]
+    );
     assert_lines(
         &format!("Own account,IBAN\n{rows}"),
         &[PAYEE, OTHER],
@@ -381,7 +376,7 @@ fn a_direction_mark_may_precede_an_amounts_sign() {
 fn an_unlisted_word_is_a_device_unless_it_recurs() {
     assert_lines("report_id,device\ncase-1,first\n", &["first"], &[], &[]);
     let content = "report_id,device\n1,Puhelin\n2,Tietokone\n3,Puhelin\n4,Puhelin\n";
-    assert_refusal(content, &[], "has words");
+    assert_refusal(content, &[], "words or model names");
 }
 
 #[test]

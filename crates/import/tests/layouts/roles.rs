@@ -2,8 +2,6 @@
 
 use super::{mappings::read_values, *};
 
-const VICTIM_ERROR: &str = "may mark victims";
-
 fn format_body(row_entries: &str, device: &str, element_entries: &str) -> String {
     format!(
         r#"{{{row_entries}"identifiers":[{{{element_entries}"type":"device","value":"{device}"}}]}}"#
@@ -21,11 +19,11 @@ fn a_role_in_one_row_hides_none_in_another() {
     let content = format_body("", "d-1", r#""role":"suspect","#) + &victim;
     assert_lines(&content, &["d-1"], &[], &[]);
     let content = format_body(r#""identifier_role":"suspect","#, "d-1", "") + &victim;
-    assert_refusal(&content, &[], VICTIM_ERROR);
+    assert_refusal(&content, &[], UNDECIDED);
 
     let format_file =
         |role| format!("device,identifier_role,is_victim\nd-1,suspect,N\nd-2,{role},Y\n");
-    assert_refusal(&format_file(""), &[], VICTIM_ERROR);
+    assert_refusal(&format_file(""), &[], UNDECIDED);
     assert_lines(&format_file("victim"), &["d-1"], &[], &[]);
 }
 
@@ -60,14 +58,10 @@ fn any_label_of_a_victim_stops_an_import() {
     ] {
         let rows = format!("d-1,{suspect}\n").repeat(500);
         let content = format!("device,{name}\n{rows}d-2,{victim}\n");
-        assert_refusal(&content, &[], VICTIM_ERROR);
+        assert_refusal(&content, &[], UNDECIDED);
     }
     let rows = String::from_iter((0..5_000).map(|index| format!("d-1,agent {index}\n")));
-    assert_refusal(
-        &format!("device,role\n{rows}d-2,victim\n"),
-        &[],
-        VICTIM_ERROR,
-    );
+    assert_refusal(&format!("device,role\n{rows}d-2,victim\n"), &[], UNDECIDED);
 }
 
 #[test]
@@ -77,7 +71,7 @@ fn a_nested_key_that_marks_a_victim_stops_an_import() {
         r#""is_victim":true,"#,
         r#""tags":["victim"],"#,
     ] {
-        assert_refusal(&format_body("", "d-2", entry), &[], VICTIM_ERROR);
+        assert_refusal(&format_body("", "d-2", entry), &[], UNDECIDED);
     }
     let content = format_body("", "d-2", r#""party":"victim","#);
     for (mapping, expected_count) in [("identifier_role", 0), ("ignore", 1)] {
@@ -89,7 +83,7 @@ fn a_nested_key_that_marks_a_victim_stops_an_import() {
         assert_lines(&content, &[], &[1], &[]);
     }
     let content = r#"{"parties":[{"id":"d-1","role":"suspect"},{"id":"d-2","role":"victim"}]}"#;
-    assert_refusal(content, &["device=parties.id"], VICTIM_ERROR);
+    assert_refusal(content, &["device=parties.id"], UNDECIDED);
 }
 
 #[test]
@@ -115,7 +109,7 @@ fn a_column_about_a_cases_victim_marks_no_row() {
 fn a_level_in_one_row_hides_none_in_another() {
     let content =
         format_body(r#""level":2,"#, "d-1", "") + &format_body(r#""report_level":3,"#, "d-2", "");
-    assert_refusal(&content, &[], "both have levels");
+    assert_refusal(&content, &[], "decision: \"level\"");
     let columns = ["report_level=level", "report_level=report_level"];
     assert_eq!(read_levels(&content, &columns), [Some(2), Some(3)]);
 }
@@ -123,5 +117,6 @@ fn a_level_in_one_row_hides_none_in_another() {
 #[test]
 fn a_severity_on_another_scale_is_no_level() {
     let rows = [1, 5, 30].map(|level| format_body(&format!(r#""level":{level},"#), "d-1", ""));
-    assert_eq!(read_levels(&rows.concat(), &[]), [None; 3]);
+    assert_refusal(&rows.concat(), &[], "decision: \"level\"");
+    assert_eq!(read_levels(&rows.concat(), &["ignore=level"]), [None; 3]);
 }

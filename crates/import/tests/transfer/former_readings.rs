@@ -55,7 +55,7 @@ async fn a_time_within_an_offset_change_is_rejected_unless_its_row_is_saved() {
         let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
         fs::write(&job.input_path, content).unwrap();
         let options = ReadOptions {
-            time_zone: jiff::tz::TimeZone::get("Europe/Berlin").unwrap(),
+            time_zone: jiff::tz::TimeZone::get("Europe/Berlin").ok(),
             ..ReadOptions::default()
         };
         let reader = ReportReader::open(&job.input_path, options).unwrap();

@@ -10,7 +10,10 @@ async fn import_with_column(client: &Client, content: &str, column: &str) -> Imp
     let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
     fs::write(&job.input_path, content).unwrap();
     let options = ReadOptions {
-        columns: vec![column.parse().unwrap()],
+        columns: column
+            .split(' ')
+            .map(|text| text.parse().unwrap())
+            .collect(),
         category: Some(Category::Other),
         confirmed_at: Some("2024-01-05T00:00:00Z".parse().unwrap()),
         ..ReadOptions::default()
@@ -26,8 +29,8 @@ async fn other_columns_neither_double_nor_revive_a_report() {
     let json = format!(r#"{{"IBAN":"{PAYER}","Payee":"{PAYEE}"}}"#);
     // The first mapping gives the reading of release 0.5.0 without any option.
     for (content, former_column, column) in [
-        (&*csv, "iban=IBAN", "iban=Payee"),
-        (&*json, "iban=IBAN", "iban=Payee"),
+        (&*csv, "iban=IBAN ignore=Payee", "iban=Payee"),
+        (&*json, "iban=IBAN ignore=Payee", "iban=Payee"),
         (
             "device,ip\nPuhelin,198.51.100.1\n",
             "device=device",
@@ -54,7 +57,7 @@ async fn the_same_columns_give_a_duplicate() {
     let content = format!("IBAN,Payee\n{PAYER},{PAYEE}\n");
     for (column, expected) in [
         ("iban=Payee", (1, 0)),
-        ("iban=IBAN", (1, 0)),
+        ("iban=IBAN ignore=Payee", (1, 0)),
         ("iban=Payee", (0, 1)),
     ] {
         let counts = import_with_column(&client, &content, column).await.reports;

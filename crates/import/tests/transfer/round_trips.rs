@@ -149,6 +149,13 @@ async fn a_level_is_read_from_report_level_or_a_request_body() {
             "category": "other", "confirmed_at": "2024-01-05T00:00:00Z", name: 3,
         });
         for (content, expected) in [(csv, expected), (json.to_string(), Some(3))] {
+            if expected.is_none() {
+                let file = tempfile::NamedTempFile::new().unwrap();
+                fs::write(&file, content).unwrap();
+                let result = ReportReader::open(file.path(), ReadOptions::default());
+                assert!(matches!(result, Err(ImportError::UndecidedColumns(_))));
+                continue;
+            }
             let (client, member) = start_member().await;
             import_text(&client, &content).await;
             let report = member.lock().reports["c-1"].clone().unwrap();

@@ -10,8 +10,8 @@ use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_client::api::{Category, IdentifierType, ReportRequest};
 use nilhaven_import::{
     CategoryLabel, ColumnMapping, DEFAULT_CONCURRENCY, DateOrder, DecimalSeparator, DevicePattern,
-    Format, ImportJob, ImportSummary, OutcomeCounts, ReadOptions, ReportReader, SkippedRows,
-    import_file, parse_category, parse_timestamp,
+    Format, ImportError, ImportJob, ImportSummary, OutcomeCounts, ReadOptions, ReportReader,
+    SkippedRows, import_file, parse_category, parse_delimiter, parse_time_zone, parse_timestamp,
 };
 use serde::Serialize;
 
@@ -66,6 +66,10 @@ pub struct ColumnArgs {
     /// `ignore` skips a column. May be repeated.
     #[arg(long = "column", visible_alias = "map", value_name = "FIELD=NAME")]
     columns: Vec<ColumnMapping>,
+    /// A TOML file that maps or ignores each column, and can filter rows. The command writes a draft of
+    /// one when it stops at an unknown column.
+    #[arg(long, value_name = "FILE")]
+    pub mapping: Option<PathBuf>,
     /// [default: from the file's extension or content]
     #[arg(long)]
     format: Option<Format>,
@@ -89,19 +93,24 @@ pub struct ColumnArgs {
     country: Option<String>,
 }
 
-impl From<ColumnArgs> for ReadOptions {
-    fn from(args: ColumnArgs) -> Self {
-        Self {
-            columns: args.columns,
-            format: args.format,
-            encoding: args.encoding,
-            delimiter: args.delimiter,
-            header_line: args.header_line,
-            device_pattern: args.device_pattern,
-            identifier_type: args.identifier_type,
-            country: args.country,
-            ..Self::default()
+impl ColumnArgs {
+    /// Returns `options` with these options and the mapping file.
+    pub fn extend_options(self, options: ReadOptions) -> anyhow::Result<ReadOptions> {
+        let mut options = ReadOptions {
+            columns: self.columns,
+            format: self.format,
+            encoding: self.encoding,
+            delimiter: self.delimiter,
+            header_line: self.header_line,
+            device_pattern: self.device_pattern,
+            identifier_type: self.identifier_type,
+            country: self.country,
+            ..options
+        };
+        if let Some(path) = &self.mapping {
+            options.load_mapping(path)?;
         }
+        Ok(options)
     }
 }
 
@@ -116,9 +125,9 @@ struct InputArgs {
     /// How to read a date such as 01/02/2024, which is otherwise rejected.
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
-    /// Time zone of dates without an offset, such as Europe/London.
-    #[arg(long, value_name = "ZONE", default_value = "UTC", value_parser = TimeZone::get)]
-    time_zone: TimeZone,
+    /// Time zone of dates without an offset, such as Europe/London or +09:00. [default: UTC]
+    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, allow_hyphen_values = true)]
+    time_zone: Option<TimeZone>,
     /// How to read an amount such as 1.250, which is otherwise rejected.
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
@@ -136,31 +145,25 @@ struct InputArgs {
     skip_invalid: bool,
 }
 
-impl InputArgs {
-    /// Release 0.4.0 read `--confirmed-at` without the other options. Another time would count the rows
-    /// of a repeated import twice, so a value with two readings is an error.
-    fn parse_confirmed_at(&self) -> anyhow::Result<Option<Timestamp>> {
-        let Some(text) = &self.confirmed_at else {
-            return Ok(None);
-        };
-        let time = parse_timestamp(text, self.date_order, &self.time_zone)
-            .context("invalid value for --confirmed-at")?;
-        if let Ok(default_time) = parse_timestamp(text, None, &TimeZone::UTC) {
-            ensure!(
-                default_time == time,
-                "--confirmed-at is ambiguous: pass {time} for its reading under --time-zone and --date-order, or {default_time} to repeat an import of release 0.4.0 or earlier"
-            );
-        }
-        Ok(Some(time))
+/// Release 0.4.0 read `--confirmed-at` without the other options. Another time would count the rows
+/// of a repeated import twice, so a value with two readings is an error.
+fn parse_confirmed_at(text: &str, options: &ReadOptions) -> anyhow::Result<Timestamp> {
+    let time = parse_timestamp(text, options.date_order, options.get_time_zone())
+        .context("invalid value for --confirmed-at")?;
+    if let Ok(default_time) = parse_timestamp(text, None, &TimeZone::UTC) {
+        ensure!(
+            default_time == time,
+            "--confirmed-at is ambiguous: pass {time} for its reading under --time-zone and --date-order, or {default_time} to repeat an import of release 0.4.0 or earlier"
+        );
     }
+    Ok(time)
 }
 
 impl TryFrom<InputArgs> for ReadOptions {
     type Error = anyhow::Error;
 
     fn try_from(args: InputArgs) -> anyhow::Result<Self> {
-        Ok(Self {
-            confirmed_at: args.parse_confirmed_at()?,
+        let mut options = args.columns.extend_options(Self {
             category_labels: args.category_labels,
             date_order: args.date_order,
             time_zone: args.time_zone,
@@ -168,22 +171,18 @@ impl TryFrom<InputArgs> for ReadOptions {
             category: args.category,
             currency: args.currency,
             skip_invalid: args.skip_invalid,
-            ..args.columns.into()
-        })
+            ..Self::default()
+        })?;
+        if let Some(text) = &args.confirmed_at {
+            options.confirmed_at = Some(parse_confirmed_at(text, &options)?);
+        }
+        Ok(options)
     }
 }
 
 fn parse_encoding(label: &str) -> anyhow::Result<&'static Encoding> {
     Encoding::for_label_no_replacement(label.as_bytes())
         .context("expected an encoding such as utf-8, utf-16le or windows-1252")
-}
-
-fn parse_delimiter(text: &str) -> anyhow::Result<u8> {
-    match text.as_bytes() {
-        b"tab" | b"\\t" => Ok(b'\t'),
-        [byte] if !b"\"\r\n".contains(byte) => Ok(*byte),
-        _ => anyhow::bail!("expected `tab`, or one ASCII character that is not a quote or newline"),
-    }
 }
 
 #[derive(Serialize)]
@@ -198,9 +197,13 @@ struct ImportOutput<'a> {
 }
 
 /// Prints how the columns of an input are read, and which of its lines are skipped.
-pub fn print_layout(column_summary: Option<&str>, skipped: &SkippedRows) {
-    if let Some(columns) = column_summary {
-        eprintln!("columns: {columns}");
+pub fn print_layout(column_summary: &str, skipped: &SkippedRows) {
+    eprintln!("columns: {column_summary}");
+    if skipped.filtered_rows > 0 {
+        eprintln!(
+            "rows that the mapping does not keep: {}",
+            skipped.filtered_rows
+        );
     }
     if skipped.skipped_rows > 0 {
         let lines = Vec::from_iter(skipped.first_skipped_lines.iter().map(u64::to_string));
@@ -214,11 +217,28 @@ pub fn print_layout(column_summary: Option<&str>, skipped: &SkippedRows) {
     }
 }
 
+/// Returns the `error` of opening `input`. If columns are undecided, it first writes a draft of the mapping.
+pub fn explain_open_error(
+    error: ImportError,
+    input: &InputFile,
+    mapping_path: Option<&Path>,
+) -> anyhow::Error {
+    match error {
+        ImportError::UndecidedColumns(draft) => {
+            let advice = draft.save_and_advise(&input.name, mapping_path);
+            anyhow::anyhow!("{draft}\nnothing was sent; {advice}")
+        }
+        error => error.into(),
+    }
+}
+
 pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
+    let mapping_path = args.input.columns.mapping.clone();
     let mut options = ReadOptions::try_from(args.input)?;
     options.format = options.format.or(Format::from_path(&args.file));
     let input = InputFile::open(&args.file)?;
-    let reader = ReportReader::open(&input.path, options)?;
+    let reader = ReportReader::open(&input.path, options)
+        .map_err(|error| explain_open_error(error, &input, mapping_path.as_deref()))?;
     let skipped = reader.skipped_rows().clone();
     print_layout(reader.column_summary(), &skipped);
     if args.dry_run {

@@ -11,7 +11,7 @@ use nilhaven_import::{
 };
 use serde::Serialize;
 
-use super::import::{ColumnArgs, print_layout};
+use super::import::{ColumnArgs, explain_open_error, print_layout};
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
 use crate::standard_streams::InputFile;
@@ -64,11 +64,13 @@ pub fn run_screen(args: ScreenArgs) -> anyhow::Result<()> {
     let mut config = args.connection.load_config()?;
     // The screening repeats a refused query itself, after a backoff.
     config.provisional_refusal_retries = 0;
-    let mut options = ReadOptions::from(args.columns);
+    let mapping_path = args.columns.mapping.clone();
+    let mut options = args.columns.extend_options(ReadOptions::default())?;
     options.format = options.format.or(Format::from_path(&args.file));
     let input = InputFile::open(&args.file)?;
     let start = Instant::now();
-    let reader = IdentifierReader::open(&input.path, options)?;
+    let reader = IdentifierReader::open(&input.path, options)
+        .map_err(|error| explain_open_error(error, &input, mapping_path.as_deref()))?;
     let (skipped, row_count) = (reader.skipped_rows().clone(), reader.row_count());
     print_layout(reader.column_summary(), &skipped);
     let changes_path = (args.changes).unwrap_or_else(|| args.output.with_extension("changes.csv"));
