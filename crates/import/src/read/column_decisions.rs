@@ -123,8 +123,7 @@ impl Survey {
         let own_field = parse_field(&column.title).ok().flatten();
         // `--column iban=Payee` replaces the column `IBAN`.
         let is_replaced = |field: Field| {
-            !options.has_mapping_file
-                && !(is_screening && field.has_identifier_part())
+            !(options.has_mapping_file || is_screening && field.has_identifier_part())
                 && Field::from_name(&column.title).is_some()
                 && self.has_row_field(field)
         };
@@ -188,9 +187,7 @@ impl Survey {
             _ if self.header.is_some() && has_delimiter(&column.title) => {
                 "its name has another delimiter; check --delimiter"
             }
-            Field::Type if !self.has_row_field(Field::Value) => {
-                "no column has the values of these types"
-            }
+            Field::Type if !self.has_row_field(Field::Value) => "it has no value column beside it",
             Field::PixKeyType
                 if !self.has_row_field(Field::Identifier(Pix))
                     && !self.has_row_field(Field::Value) =>

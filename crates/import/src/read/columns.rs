@@ -296,7 +296,7 @@ pub(super) fn check_unique(fields: &[Field]) -> Result<(), String> {
     for (index, field) in fields.iter().enumerate() {
         if !field.is_identifier() && fields[..index].contains(field) {
             return Err(format!(
-                "{field} occurs twice; ignore one of them, or rename a JSON array of objects with type and value to identifiers"
+                "{field} occurs twice; ignore one of them, or combine each with its identifier by join in a mapping"
             ));
         }
     }

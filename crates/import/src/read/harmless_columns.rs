@@ -30,14 +30,15 @@ const PARTY: &str = "customer|client|payee|beneficiary|recipient|counterparty|me
 const STAFF: &str = "(fraud|case)?(analyst|investigator|reviewer|assignee|handler)|caseowner|assignedto|sachbearbeiter|(last)?(reported|created|updated|modified|confirmed|reviewed|approved)by";
 
 /// Each pattern matches a name in lower case and without separators.
-static NAMES: LazyLock<[(Option<Purpose>, Content, Regex); 9]> = LazyLock::new(|| {
+static NAMES: LazyLock<[(Option<Purpose>, Content, Regex); 10]> = LazyLock::new(|| {
     [
         (None, Content::RowNumber, "|index|unnamed0|(row|line)(number|no)?|count|hits".to_owned()),
         (None, Content::Any, format!("({STAFF})(name|email)?")),
-        (None, Content::Text, "(case|analyst|internal)?(notes?|comments?|remarks?|description|memo)[0-9]*|bemerkung|kommentar|notiz|commentaire|observa[cç][aã]o|comentario|balance|(created|updated|modified)(at|on|date)?|(first|last)seen|dateofbirth|birthdate|dob".to_owned()),
+        (None, Content::Text, "(case|analyst|internal)?(notes?|comments?|remarks?|description|memo)[0-9]*|bemerkung|kommentar|notiz|commentaire|observa[cç][aã]o|comentario|balance".to_owned()),
         (None, Content::Text, "(customer|client|cliente|kunde)(id|number|no|ref|reference)?|kundennummer".to_owned()),
         (None, Content::Name, format!("({PARTY}|victim|account|bank|product|item|lineitem)?(first|middle|last|full|given|family|sur|display|legal)?name|{PARTY}|nome|nom|pr[eé]nom|nombre|naam|vorname|nachname|paymentmethod|street|city|town|(street|postal|home|billing|shipping)address|addressline[0-9]|address[0-9]")),
         (Some(Purpose::Import), Content::Any, "victims?(iban|account|sortcode|card|phone|mobile|email|device|ip)(address|number|no|id)?".to_owned()),
+        (None, Content::Any, "(created|updated|modified)(at|on|date)|(first|last)seen|dateofbirth|birthdate|dob".to_owned()),
         (None, Content::Reference, "(case|event|order|ticket|alert)(id|number|no|ref|reference)".to_owned()),
         // An import may need one of these as the report's ID or time.
         (Some(Purpose::Screening), Content::Text, "(payee|supplier|vendor)?(id|ref|reference)|case|date|opened".to_owned()),

@@ -126,7 +126,11 @@ fn check_nested_defaults(row: &RowValues, options: &ReadOptions) -> Result<(), S
             {
                 Field::CallingCode
             }
-            _ if row.get_value(Field::RollNumber).is_some() => Field::RollNumber,
+            _ if row.get_value(Field::RollNumber).is_some()
+                && element.get_value(Field::RollNumber).is_none() =>
+            {
+                Field::RollNumber
+            }
             _ => continue,
         };
         return Err(format!(
@@ -134,6 +138,66 @@ fn check_nested_defaults(row: &RowValues, options: &ReadOptions) -> Result<(), S
         ));
     }
     Ok(())
+}
+
+/// What is read from a line, or from one element of an array.
+#[derive(Default)]
+struct Scope {
+    values: RowValues,
+    /// The field of each mapped key, even if its value is empty.
+    fields: Vec<Field>,
+    /// The elements of its arrays that have their own type, role, country or code.
+    elements: Vec<RowValues>,
+}
+
+/// Returns whether `field` says how the identifiers beside it are read.
+fn is_qualifier(field: Field) -> bool {
+    field == Field::Role || field.spells_identifier() && !field.has_identifier()
+}
+
+impl Scope {
+    /// Adds the `elements` of one array. They stay apart if a qualifier would otherwise apply to another's identifier.
+    fn add_elements(&mut self, elements: Vec<Self>) -> Result<(), String> {
+        let has_field = |predicate: fn(Field) -> bool| {
+            (elements.iter()).any(|element| element.fields.iter().copied().any(predicate))
+        };
+        let has_identifiers = has_field(Field::has_identifier)
+            || elements.iter().any(|element| !element.elements.is_empty());
+        let is_separate =
+            has_identifiers && has_field(|field| is_qualifier(field) || field == Field::Value);
+        let is_own = |field: Field| is_separate && (is_qualifier(field) || field.has_identifier());
+        for mut element in elements {
+            if is_separate {
+                element.complete_elements()?;
+            }
+            let values = &mut element.values;
+            self.fields
+                .extend(element.fields.iter().filter(|field| !is_own(**field)));
+            (self.values.cells).extend(values.cells.extract_if(.., |cell| !is_own(cell.field)));
+            self.values.has_report_id_column |= values.has_report_id_column;
+            self.values.is_amount_json_number |= values.is_amount_json_number;
+            self.elements.append(&mut element.elements);
+            self.elements.extend(is_separate.then_some(element.values));
+        }
+        Ok(())
+    }
+
+    /// Gives each of `elements` the qualifiers of this scope that it lacks. Fails if a field occurs twice.
+    fn complete_elements(&mut self) -> Result<(), String> {
+        for element in &mut self.elements {
+            for cell in self
+                .values
+                .cells
+                .iter()
+                .filter(|cell| is_qualifier(cell.field) && !cell.field.is_bank_code())
+            {
+                if element.get_value(cell.field).is_none() {
+                    element.cells.push(cell.clone());
+                }
+            }
+        }
+        check_unique(&self.fields)
+    }
 }
 
 struct ObjectMapper<'a> {
@@ -157,7 +221,10 @@ impl ObjectMapper<'_> {
             }
         }
         values.unmapped_cells = std::mem::take(&mut values.cells);
-        let mut fields = Vec::new();
+        let mut scope = Scope {
+            values,
+            ..Scope::default()
+        };
         let mappings = if is_nested {
             &[]
         } else {
@@ -193,7 +260,7 @@ impl ObjectMapper<'_> {
                 && is_identifier_list
                 && is_same_name(key, IDENTIFIERS_KEY)
             {
-                check_first_occurrence().and(self.map_identifiers(value, &mut values))
+                check_first_occurrence().and(self.map_identifiers(value, &mut scope.values))
             } else if is_nested && field == Some(Field::ExpiresAt) {
                 match text {
                     "null" | "\"\"" => Ok(()),
@@ -208,36 +275,39 @@ impl ObjectMapper<'_> {
                 && text != "null"
             {
                 // An import rejects it, and a screening needs no role.
-                values.insert(Field::Role, text, false);
+                scope.values.insert(Field::Role, text, false);
                 Ok(())
             } else if let Some(field) = field
                 .filter(|field| !is_nested || field.spells_identifier() || *field == Field::Role)
             {
-                fields.push(field);
+                scope.fields.push(field);
                 check_first_occurrence().and(self.map_value(
                     &name,
                     field,
                     is_mapped,
                     value,
-                    &mut values,
+                    &mut scope.values,
                 ))
             } else if is_same_name(key, "state") && text == r#""retracted""# {
-                self.map_scalar(&name, None, is_mapped, value, &mut values)
+                self.map_scalar(&name, None, is_mapped, value, &mut scope.values)
                     .and(Err("state: the report was retracted".to_owned()))
             } else if text.starts_with(['{', '[']) && element_mapping.is_none() {
-                self.map_container(&name, value, &mut values, &mut fields)
+                self.map_container(&name, value, MAX_NESTING_DEPTH, &mut scope)
             } else {
                 self.map_scalar(
                     &name,
                     None,
                     is_mapped && field.is_none(),
                     value,
-                    &mut values,
+                    &mut scope.values,
                 )
             };
-            values.defect = values.defect.or(result.err());
+            scope.values.defect = scope.values.defect.take().or(result.err());
         }
-        values.defect = values.defect.or(check_unique(&fields).err());
+        let cause = scope.complete_elements().err();
+        let mut values = scope.values;
+        values.nested.append(&mut scope.elements);
+        values.defect = values.defect.or(cause);
         values
     }
 
@@ -291,34 +361,58 @@ impl ObjectMapper<'_> {
         insert_value(values, field, value)
     }
 
-    /// Reads the values in the object or array `container` that a mapping names like `payee.iban`.
+    /// Reads the values in `value`, at the path `name`, that a mapping names like `payee.iban`.
     fn map_container(
         &mut self,
-        key: &str,
-        container: &RawValue,
-        values: &mut RowValues,
-        fields: &mut Vec<Field>,
+        name: &str,
+        value: &RawValue,
+        depth: usize,
+        scope: &mut Scope,
     ) -> Result<(), String> {
-        let mappings = &self.options.columns;
+        let (mappings, text) = (&self.options.columns, value.get());
         if mappings.is_empty() && self.survey.purpose.is_none() {
             return Ok(());
         }
-        let (mut leaves, mut result) = (Vec::new(), Ok(()));
-        list_leaves(key.to_owned(), container, MAX_NESTING_DEPTH, &mut leaves);
-        for (name, value) in leaves {
+        // The survey needs the keys after an error too.
+        let mut result = Ok(());
+        if text.starts_with('{') && depth > 0 {
+            for (key, value) in
+                serde_json::from_str(text).map_or(Vec::new(), |Object(entries)| entries)
+            {
+                result = result.and(self.map_container(
+                    &format!("{name}.{key}"),
+                    value,
+                    depth - 1,
+                    scope,
+                ));
+            }
+        } else if text.starts_with('[') && depth > 0 {
+            let mut elements = Vec::new();
+            for value in serde_json::from_str::<Vec<&RawValue>>(text).unwrap_or_default() {
+                let mut element = Scope::default();
+                result = result.and(self.map_container(name, value, depth - 1, &mut element));
+                elements.push(element);
+            }
+            result = result.and(scope.add_elements(elements));
+        } else if is_mapped(name, mappings) {
+            let field = resolve_column(name, mappings);
+            scope.fields.extend(field);
+            result = self.map_scalar(name, field, true, value, &mut scope.values);
+        } else {
             let mut parents = name.match_indices('.').map(|(index, _)| &name[..index]);
-            let leaf_result = if is_mapped(&name, mappings) {
-                let field = resolve_column(&name, mappings);
-                fields.extend(field);
-                self.map_scalar(&name, field, true, value, values)
-            } else if let Some(parent) = parents.rfind(|parent| is_mapped(parent, mappings)) {
-                let field = resolve_column(parent, mappings);
-                self.map_scalar(parent, field, true, container, values)
-            } else {
-                self.map_scalar(&name, None, false, value, values)
+            result = match parents.rfind(|parent| is_mapped(parent, mappings)) {
+                Some(parent) => {
+                    let field = resolve_column(parent, mappings);
+                    (self.map_scalar(parent, None, true, value, &mut scope.values)).and(
+                        field.map_or(Ok(()), |field| {
+                            Err(format!(
+                                "{field}: expected a string; map one key of the object {parent:?}"
+                            ))
+                        }),
+                    )
+                }
+                None => self.map_scalar(name, None, false, value, &mut scope.values),
             };
-            // The survey needs the remaining keys too.
-            result = result.and(leaf_result);
         }
         result
     }
@@ -332,6 +426,7 @@ impl ObjectMapper<'_> {
                 .is_none()
                 .then(|| CAUSE.to_owned());
             values.defect = values.defect.take().or(nested.defect.take()).or(cause);
+            values.nested.append(&mut nested.nested);
             values.nested.push(nested);
         }
         Ok(())

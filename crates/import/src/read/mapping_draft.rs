@@ -62,7 +62,7 @@ static NAME_HINTS: LazyLock<Vec<(Regex, &str)>> = LazyLock::new(|| {
         (r"(account|acct).?(n[ou]|#)", "account_number"),
         (r"currency|\bccy\b|währung", "currency"),
         (r"cents|pence|minor", "amount_minor"),
-        (r"amount|total|loss|betrag", "amount"),
+        (r"amount|total|gross|loss|betrag", "amount"),
         (r"expir|until", "expires_at"),
         (r"(phone|mobile|msisdn)( (number|no))?$", "phone"),
         (r"fingerprint|imei|device.?id", "device"),
@@ -116,6 +116,7 @@ fn suggest_entry(column: &Column, purpose: Option<Purpose>) -> Option<String> {
     let has_dates =
         !column.values.is_empty() && column.values.iter().all(|text| DATE.is_match(text));
     let field = (parse_field(&column.title).ok().flatten())
+        .filter(|field| !matches!(field, Field::Type | Field::Value))
         .or_else(|| suggest_type(column).map(Field::Identifier))
         .or_else(|| {
             let (_, entry) = NAME_HINTS
@@ -128,11 +129,29 @@ fn suggest_entry(column: &Column, purpose: Option<Purpose>) -> Option<String> {
         Some(field) if purpose == Some(Purpose::Screening) && !field.spells_identifier() => {
             Some(quote_text("ignore"))
         }
+        Some(Field::Amount) if has_whole_numbers(column) => {
+            Some(r#""amount", or "amount_minor" if these are cents"#.to_owned())
+        }
+        Some(Field::ConfirmedAt)
+            if column
+                .values
+                .iter()
+                .all(|text| text.find(':').is_some_and(|index| index <= 2)) =>
+        {
+            Some("a part of a join".to_owned())
+        }
+        Some(field) if field.has_identifier_part() && purpose == Some(Purpose::Import) => {
+            Some(format!("\"{field}\" if it is the suspect's"))
+        }
         Some(field) => Some(quote_text(&field.to_string())),
         None => STATUS_NAME
             .is_match(&name)
             .then(|| "{ keep = [...] }".to_owned()),
     }
+}
+
+fn has_whole_numbers(column: &Column) -> bool {
+    !column.values.iter().any(|text| text.contains(['.', ',']))
 }
 
 fn list_examples(column: &Column) -> String {
@@ -179,13 +198,11 @@ impl MappingDraft {
             {
                 None
             }
-            Field::Amount if !column.values.iter().any(|text| text.contains(['.', ','])) => {
-                Some("whole numbers may be cents, which need \"amount_minor\"")
-            }
+            Field::Amount if has_whole_numbers(column) => Some("it has only whole numbers"),
             field
                 if field.has_identifier_part() && field != Field::Value && has_undecided_party =>
             {
-                Some("read it only if it is the suspect's")
+                Some("another column may have identifiers too")
             }
             _ => None,
         };

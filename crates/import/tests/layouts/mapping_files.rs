@@ -126,6 +126,34 @@ fn columns_combine_into_one_identifier() {
     assert_mapped(json, entry, &["00000000 0123 482117"]);
 }
 
+#[test]
+fn a_qualifier_in_an_array_applies_to_its_own_object() {
+    let json = r#"{"country":"IN","email":"a@example.org","parties":[
+        {"role":"victim","phones":[{"number":"7400120601"}]},
+        {"phones":[{"code":"44","number":"7400120602"},{"number":"7400120603"}]}],
+        "indicators":[{"kind":"ip","text":"198.51.100.7"},{"kind":"device","text":"d-17"}]}"#;
+    let entries = "'parties.role' = 'identifier_role'\n'parties.phones.code' = 'calling_code'\n'parties.phones.number' = 'phone'\n'indicators.kind' = 'type'\n'indicators.text' = 'value'";
+    let report = read_mapped(&json.replace('\n', ""), entries)
+        .remove(0)
+        .unwrap();
+    let values = Vec::from_iter(
+        report
+            .iter_all_identifiers()
+            .map(|identifier| identifier.value()),
+    );
+    let suspects = [
+        "+447400120602",
+        "+917400120603",
+        "a@example.org",
+        "d-17",
+        "198.51.100.7",
+    ];
+    assert_eq!(
+        (&values[..5], &values[5..], report.victims.len()),
+        (&suspects[..], &["+917400120601"][..], 1)
+    );
+}
+
 fn parse_time_ms(text: &str) -> i64 {
     text.parse::<jiff::Timestamp>().unwrap().as_millisecond()
 }
