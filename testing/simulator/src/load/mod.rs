@@ -1,5 +1,6 @@
 //! Open-loop traffic over realistic delays and finite cores, which shows latency and what a failure loses.
 
+mod admission;
 mod geography;
 mod named;
 mod run;
@@ -179,6 +180,8 @@ pub struct Load {
     pub member_skew: f64,
     /// Whether every query goes to node 0 of the first member instead.
     pub has_one_gateway: bool,
+    /// Whether every identifier is in the gateways' token caches, so that queries skip the OPRF.
+    pub has_cached_tokens: bool,
     /// How many times a client sends a query again, at once and to the next node, after a provisional refusal.
     pub retry_count: u8,
     /// The time between two simulated background queries at node 0 of member 0, which are not measured.
@@ -223,6 +226,7 @@ impl Default for Load {
             measured: phase,
             member_skew: 0.0,
             has_one_gateway: false,
+            has_cached_tokens: false,
             retry_count: 0,
             background_interval: None,
             delays: Delays {

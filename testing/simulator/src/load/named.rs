@@ -3,6 +3,7 @@
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::time::{MILLISECOND, SECOND};
 
+use super::admission::list_admission_loads;
 use super::geography::{EUROPE, UNITED_STATES};
 use super::{Failure, Load, PausedFractions, Pauses, Phase};
 use crate::{Cores, Hardware, RoundTrips};
@@ -142,7 +143,8 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         member: MemberId(member),
         node: 0,
     });
-    vec![
+    let admission_loads = list_admission_loads(&quiet, &noisy);
+    let mut loads = vec![
         (
             "slow-aggregators",
             with_paused_nodes(12_000.0, 0.0, &aggregators, 0.25),
@@ -203,5 +205,7 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         ("overload-retries", retries),
         ("overload-one-machine", one_machine),
         ("gateway-overload", gateway),
-    ]
+    ];
+    loads.extend(admission_loads);
+    loads
 }

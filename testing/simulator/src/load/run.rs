@@ -329,7 +329,9 @@ impl<'a> Run<'a> {
         let NodeId::Member { member, node } = gateway else {
             unreachable!("a gateway is a member node");
         };
-        self.call_count = self.call_count.wrapping_add(1);
+        // Serials that are multiples of 8 have only cached identifiers.
+        let increment = if self.load.has_cached_tokens { 8 } else { 1 };
+        self.call_count = self.call_count.wrapping_add(increment);
         let request = Request::new(member.0, self.cluster.get_unix_ms(), self.call_count);
         let call = Call {
             request,

@@ -6,6 +6,7 @@ use std::fmt;
 use itertools::Itertools as _;
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::member::Outcome;
+use nilhaven_protocol::message::Rejection;
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_protocol::value::MemberCounts;
@@ -54,6 +55,14 @@ impl QueryRecord {
     pub fn is_lost(&self) -> bool {
         self.get_verdict().is_none()
     }
+
+    /// Returns whether its last response is a refusal as overloaded.
+    pub fn is_overloaded(&self) -> bool {
+        matches!(
+            self.response,
+            Some((_, Outcome::Rejected(Rejection::Overloaded)))
+        )
+    }
 }
 
 /// The measured interval of one run.
@@ -73,6 +82,12 @@ impl LoadResult {
     /// Lists the queries without a verdict within the deadline.
     pub fn list_losses(&self) -> impl Iterator<Item = &QueryRecord> {
         self.queries.iter().filter(|query| query.is_lost())
+    }
+
+    /// Returns the queries that arrived at least `delay` after the interval's start.
+    pub fn get_queries_after(&self, delay: Micros) -> &[QueryRecord] {
+        let is_earlier = |query: &QueryRecord| query.started_at < self.started_at + delay;
+        &self.queries[self.queries.partition_point(is_earlier)..]
     }
 
     /// Splits the queries by their arrival into intervals of `duration`.

@@ -334,6 +334,9 @@ impl Tokenizer {
                             request.started_at + context.pacing.path.quorum_round_trip;
                         (context.congestion)
                             .observe_evaluation(now.saturating_sub(earliest_end), now);
+                        if result.is_ok() {
+                            context.congestion.observe_tokens();
+                        }
                     }
                     self.finish_request(request_id, &result);
                 }
