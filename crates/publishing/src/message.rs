@@ -196,7 +196,10 @@ pub fn get_message_name(sender: NodeId, receiver: NodeId, frame: &[u8]) -> Optio
         (_, NodeId::Member { .. }) => RelayMessage::VARIANTS,
         _ => PeerMessage::VARIANTS,
     };
-    names.get(usize::from(*frame.first()?)).copied()
+    match *frame.first()? {
+        crate::outbox::LINK_MESSAGE_TAG => Some("ChunkOrAck"),
+        tag => names.get(usize::from(tag)).copied(),
+    }
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {

@@ -105,6 +105,7 @@ fn main() -> anyhow::Result<()> {
         workload: traffic.workload,
     };
     let mut history = RunHistory {
+        trace: None,
         context,
         load: LoadRecord {
             queries,

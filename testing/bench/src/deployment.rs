@@ -22,12 +22,7 @@ pub fn create_cluster_spec(
     executable: &Path,
     hosts: Option<Hosts>,
 ) -> ClusterSpec {
-    let Workload {
-        seed,
-        consortium,
-        network,
-        ..
-    } = workload;
+    let consortium = &workload.consortium;
     let mut spec = ClusterSpec {
         members: consortium.members,
         nodes_per_member: consortium.nodes_per_member,
@@ -42,12 +37,7 @@ pub fn create_cluster_spec(
         ..ClusterSpec::new(directory, executable)
     };
     if spec.hosts.is_none() {
-        spec.link_delays = LinkDelays {
-            seed: *seed,
-            rtt_ms: network.rtt_ms,
-            jitter_ms: network.jitter_ms,
-            sites: network.sites.clone(),
-        };
+        spec.link_delays = create_link_delays(workload);
         spec.scoring_injection = Some(create_scoring_injection(workload));
     }
     spec
@@ -71,6 +61,17 @@ fn create_home_terms(workload: &Workload) -> HomeTerms {
         member_traffic: weights.map(create_traffic).collect(),
         committee_regions: Vec::new(),
         skips_homes: consortium.homes == Some(false),
+    }
+}
+
+/// Returns the delays of a local cluster's links.
+pub(crate) fn create_link_delays(workload: &Workload) -> LinkDelays {
+    let network = &workload.network;
+    LinkDelays {
+        seed: workload.seed,
+        rtt_ms: network.rtt_ms,
+        jitter_ms: network.jitter_ms,
+        sites: network.sites.clone(),
     }
 }
 

@@ -23,6 +23,7 @@ mod rate_search;
 mod record;
 mod remote;
 mod summary;
+mod trace;
 mod variants;
 pub mod workload;
 
@@ -47,6 +48,7 @@ pub use record::{
 };
 pub use remote::RemoteRun;
 pub use summary::{Measurements, Summary, TimelineEntry};
+pub use trace::{LostQuery, RunTrace, TimeTable};
 pub use variants::{PeriodFigures, VariantFigures};
 
 /// The currency of every synthetic amount.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nilhaven_cluster::PreparedCluster;
+use nilhaven_cluster::{ClusterFile, PreparedCluster};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,7 @@ pub struct RemoteRun {
     workload: Workload,
     deployment: Deployment,
     rules: Rules,
+    cluster_file: ClusterFile,
 }
 
 impl RemoteRun {
@@ -90,6 +91,7 @@ impl RemoteRun {
         Ok(Self {
             deployment: Deployment::from_cluster_file(&cluster.file)?,
             rules: Rules::from_cluster(cluster, parameters.reference_unix_day),
+            cluster_file: cluster.file.clone(),
             workload,
         })
     }
@@ -144,14 +146,14 @@ impl RemoteRun {
         };
         let collector = DecisionCollector::new(&self.deployment.aggregators, query_ids)?;
         runtime.block_on(async {
-            let (load, nodes, ()) = tokio::select! {
-                results = async { tokio::join!(tokio::task::spawn_blocking(receive_records), monitor.record_run(clock, measured), monitor.alternate_variants(&self.workload, clock)) } => results,
+            let (load, nodes, (), trace) = tokio::select! {
+                results = async { tokio::join!(tokio::task::spawn_blocking(receive_records), monitor.record_run(clock, measured), monitor.alternate_variants(&self.workload, clock), monitor.record_trace(&self.workload, &self.cluster_file, false, (clock, query_ids))) } => results,
                 never = collector.collect_continuously(clock, get_collection_lag_us(&self.workload)) => match never {},
             };
             let load = load.expect("receiving records does not panic")?;
             let proposals = collector.collect_remaining(&load).await;
             let context = RunContext { run_index: query_ids.nonce, query_ids, rules: self.rules.clone(), workload: self.workload.clone() };
-            Ok(RunHistory { context, load, proposals, nodes })
+            Ok(RunHistory { context, load, proposals, nodes, trace })
         })
     }
 

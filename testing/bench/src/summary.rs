@@ -277,6 +277,8 @@ pub struct Summary {
     pub measurements: Measurements,
     /// The figures of each variant.
     pub variants: Vec<VariantFigures>,
+    /// Where the time goes, if the run has a trace.
+    pub time_table: Option<crate::TimeTable>,
     /// The workload, with all overrides applied.
     pub workload: Workload,
 }
@@ -290,6 +292,7 @@ impl Summary {
     ) -> Self {
         Self {
             summary_version: SUMMARY_VERSION,
+            time_table: None,
             variants: compare_variants(traffic, load, nodes, &findings),
             violations: findings.count_violations(),
             violations_by_kind: findings.violation_counts,

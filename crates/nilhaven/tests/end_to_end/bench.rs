@@ -53,6 +53,13 @@ fn assert_checked_run(summary: &Value) {
             .sum();
         assert_eq!(summary["queries"], total, "{key}");
     }
+    let table = &summary["time_table"];
+    let rows = table["last_steps"].as_array().unwrap().iter();
+    let lost_count: u64 = rows.flat_map(|row| row["queries"].as_u64()).sum();
+    assert_eq!(
+        summary["queries"],
+        lost_count + summary["verdicts"].as_u64().unwrap()
+    );
     for key in [
         "queries",
         "checked_answers",
@@ -78,7 +85,7 @@ fn run_with_every_fault_has_no_violations_and_its_history_checks_again() {
     let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
     run_in(
         &directory,
-        "bench --workload WORKLOAD --dir bench --json run.json --history run.history",
+        "bench --workload WORKLOAD --dir bench --json run.json --history run.history --trace run.trace",
     );
     let summary = read_json(&directory.join("run.json"));
     assert_checked_run(&summary);
@@ -95,7 +102,10 @@ fn run_with_every_fault_has_no_violations_and_its_history_checks_again() {
     assert!(responders <= 5.0, "one member is down");
     assert!(members_counted > responders, "that member is covered");
 
-    run_in(&directory, "bench check run.history --json checked.json");
+    run_in(
+        &directory,
+        "bench check run.history --trace run.trace --json checked.json",
+    );
     assert_eq!(read_json(&directory.join("checked.json")), summary);
 }
 
@@ -142,7 +152,7 @@ fn variants_alternate_at_all_nodes_and_an_invalid_one_is_refused_before_the_run(
     run_in(
         &directory,
         &format!(
-            "{bench} --set variants.stalled.scoring={{median_ms=900,sigma=0}} --json run.json --history run.history"
+            "{bench} --set variants.stalled.scoring={{median_ms=900,sigma=0}} --json run.json --history run.history --trace run.trace"
         ),
     );
     let summary = read_json(&directory.join("run.json"));
@@ -154,7 +164,10 @@ fn variants_alternate_at_all_nodes_and_an_invalid_one_is_refused_before_the_run(
         get_fraction(stalled) < get_fraction(plain),
         "{stalled} {plain}"
     );
-    run_in(&directory, "bench check run.history --json checked.json");
+    run_in(
+        &directory,
+        "bench check run.history --trace run.trace --json checked.json",
+    );
     assert_eq!(read_json(&directory.join("checked.json")), summary);
 
     let arguments = format!("{bench} --set variants.wrong.tuning.batch_interval_ms=51");
@@ -174,7 +187,7 @@ fn gateway_workload_sends_every_query_to_one_node() {
     run_in(
         &directory,
         &format!(
-            "bench --workload WORKLOAD {SHORT_RUN} {overrides} --json run.json --history run.history"
+            "bench --workload WORKLOAD {SHORT_RUN} {overrides} --json run.json --history run.history --trace run.trace"
         ),
     );
     assert_checked_run(&read_json(&directory.join("run.json")));

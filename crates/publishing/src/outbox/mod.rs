@@ -20,8 +20,9 @@ use serde::Serialize;
 use crate::message::{FrameError, MemberNodeId, Transmit, decode_value, encode_value};
 use crate::payload::PayloadId;
 use crate::timing::{BURST_DURATION, MAX_SHARD_QUEUE_TIME, MAX_VERSION_QUEUE_TIME, Micros};
+pub(crate) use link::LINK_MESSAGE_TAG;
 pub(crate) use link::Lane;
-use link::{CHUNK_BYTES, LINK_MESSAGE_TAG, Link, LinkMessage};
+use link::{CHUNK_BYTES, Link, LinkMessage};
 
 /// The shards that may wait for one peer. A holder fetches those that were dropped.
 const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;

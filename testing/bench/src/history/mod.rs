@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::workload::{Traffic, Workload};
 use crate::{
-    BenchError, LoadRecord, NodeRecord, Proposal, QueryIds, Rules, Summary, check_history,
+    BenchError, LoadRecord, NodeRecord, Proposal, QueryIds, Rules, RunTrace, Summary, TimeTable,
+    check_history,
 };
 
 /// Starts a history file. A postcard-encoded [`RunHistory`] follows. The version also covers the generators in
@@ -43,6 +44,9 @@ pub struct RunHistory {
     pub proposals: Vec<Proposal>,
     /// Resource use and downtime.
     pub nodes: NodeRecord,
+    /// The nodes' hop traces. They have a file of their own, whose format may change with every release.
+    #[serde(skip)]
+    pub trace: Option<RunTrace>,
 }
 
 impl RunHistory {
@@ -57,7 +61,11 @@ impl RunHistory {
             &mut self.load,
             &self.proposals,
         )?;
-        Ok(Summary::new(&traffic, &self.load, &self.nodes, findings))
+        Ok(Summary {
+            time_table: (self.trace.as_ref())
+                .map(|trace| TimeTable::new(trace, context, &self.load)),
+            ..Summary::new(&traffic, &self.load, &self.nodes, findings)
+        })
     }
 
     /// Tells the checker that `member` saved the reports in `path`, a JSON Lines file, before the run.

@@ -81,6 +81,7 @@ impl RunHistory {
             aggregators: aggregators.into(),
         };
         Ok(crate::RunHistory {
+            trace: None,
             context,
             load: crate::LoadRecord {
                 queries: self.queries.into_iter().map(migrate_query).collect(),

@@ -45,6 +45,7 @@ impl From<RunHistory> for super::RunHistory {
                 .map(convert_proposal)
                 .collect(),
             nodes: history.nodes,
+            trace: None,
         }
     }
 }

@@ -109,7 +109,7 @@ impl LocalBench {
         tracing::debug!(time_us = clock.get_time_us(), "the load has ended");
         faults.collect_replaced_disks(&collector)?;
         faults.remove_replaced_disks()?;
-        let (mut load, mut nodes) = observed?;
+        let (mut load, mut nodes, trace) = observed?;
         (nodes.downtime, nodes.failures) = (fault_record.downtime, fault_record.failures);
         for (name, status) in self.cluster.reap_exited_nodes() {
             nodes
@@ -142,6 +142,7 @@ impl LocalBench {
             load,
             proposals,
             nodes,
+            trace,
         })
     }
 
@@ -152,7 +153,7 @@ impl LocalBench {
         (clock, query_ids): (RunClock, QueryIds),
         options: LoadOptions,
         collector: &DecisionCollector,
-    ) -> Result<(LoadRecord, NodeRecord), BenchError> {
+    ) -> Result<(LoadRecord, NodeRecord, Option<crate::RunTrace>), BenchError> {
         let (monitor, measured) = (
             Monitor::new(&self.deployment)?,
             traffic.workload.get_measured_interval(),
@@ -183,9 +184,15 @@ impl LocalBench {
                 disk::record_disk_usage(self.cluster.get_file(), clock, measured),
                 tokio::task::spawn_blocking(move || record_machine(clock, measured)),
                 monitor.alternate_variants(&traffic.workload, clock),
+                monitor.record_trace(
+                    &traffic.workload,
+                    &self.cluster.get_prepared().file,
+                    true,
+                    (clock, query_ids)
+                ),
             )
         };
-        let (load, mut nodes, disk_samples, machine_samples, ()) = tokio::select! {
+        let (load, mut nodes, disk_samples, machine_samples, (), trace) = tokio::select! {
             results = observe => results,
             never = collect_in_long_run => match never {},
         };
@@ -194,6 +201,6 @@ impl LocalBench {
             sample.members.disk_bytes = disk_sample.members.disk_bytes;
             sample.aggregators.disk_bytes = disk_sample.aggregators.disk_bytes;
         }
-        Ok((load.expect("the load generator panicked")?, nodes))
+        Ok((load.expect("the load generator panicked")?, nodes, trace))
     }
 }

@@ -25,7 +25,7 @@ pub use plan::{EventPlan, Interval, PlannedEvent, Target};
 pub use reports::PlannedReport;
 pub use spec::{
     ConsortiumSpec, GatewaySpec, HistorySpec, NetworkSpec, QuerySpec, ReportSpec, ScoringSpec,
-    Workload,
+    TraceSpec, Workload,
 };
 pub use traffic::{Arrival, PlannedQuery, Retry, Stream, StreamKind, Traffic};
 pub use variants::VariantPeriod;

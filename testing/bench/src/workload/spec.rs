@@ -40,6 +40,9 @@ pub struct Workload {
     /// Copied into every node's configuration.
     #[serde(default)]
     pub tuning: toml::Table,
+    /// What the nodes record of the run.
+    #[serde(default)]
+    pub trace: TraceSpec,
     /// How long one variant lasts.
     #[serde(default = "get_default_variant_period_s")]
     pub variant_period_s: f64,
@@ -60,6 +63,15 @@ fn get_default_variant_settle_s() -> f64 {
 }
 
 impl Workload {
+    /// Returns the part of the measured interval that the nodes trace.
+    pub fn get_traced_interval(&self) -> Interval {
+        let Interval { start_us, end_us } = self.get_measured_interval();
+        Interval {
+            start_us: start_us.max(end_us.saturating_sub(convert_to_us(self.trace.max_duration_s))),
+            end_us,
+        }
+    }
+
     /// Returns the measured interval, in microseconds since the start of warm-up.
     pub fn get_measured_interval(&self) -> Interval {
         Interval {
@@ -189,6 +201,25 @@ pub struct GatewaySpec {
     pub cpus: Option<NonZeroUsize>,
     /// The gateway's `worker_threads` in a local run.
     pub worker_threads: Option<NonZeroUsize>,
+}
+
+/// The `[trace]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TraceSpec {
+    /// One in this many queries, batches and OPRF requests is followed through its hops. 0 turns the trace off.
+    pub sample_period: u32,
+    /// Of a longer run, only the end is traced.
+    pub max_duration_s: f64,
+}
+
+impl Default for TraceSpec {
+    fn default() -> Self {
+        Self {
+            sample_period: 8,
+            max_duration_s: 60.0,
+        }
+    }
 }
 
 /// The `[reports]` table.

@@ -65,6 +65,11 @@ impl Workload {
         self.validate_cluster()?;
         self.validate_traffic()?;
         self.validate_variants()?;
+        check_range(
+            "trace.max_duration_s",
+            self.trace.max_duration_s,
+            1.0..=3600.0,
+        )?;
         check_range("events (length)", self.events.len(), 0..=MAX_EVENTS)?;
         for (index, event) in self.events.iter().enumerate() {
             self.validate_event(index, event)?;

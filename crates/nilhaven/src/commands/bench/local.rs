@@ -21,12 +21,12 @@ pub(super) struct RateArgs {
         long,
         value_delimiter = ',',
         value_name = "A,B,C",
-        conflicts_with = "history"
+        conflicts_with_all = ["history", "trace", "lost_queries"]
     )]
     rates: Vec<f64>,
     /// Find the highest queries.rate in this range, to within 5%, at which 99.9% of queries get a verdict in time;
     /// --json then writes an array
-    #[arg(long, value_name = "LOW,HIGH", value_parser = parse_range, conflicts_with_all = ["history", "rates"])]
+    #[arg(long, value_name = "LOW,HIGH", value_parser = parse_range, conflicts_with_all = ["history", "trace", "lost_queries", "rates"])]
     search: Option<[f64; 2]>,
     /// With --search, also require this mean_responders
     #[arg(long, value_name = "COUNT", requires = "search")]

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use nilhaven_bench::{RunHistory, Summary};
+use nilhaven_bench::{LostQuery, RunHistory, Summary};
 
 /// A tenth of the query deadline.
 const MAX_GENERATOR_LAG_MS: f64 = 20.0;
@@ -17,12 +17,21 @@ pub(super) struct OutputArgs {
     /// Write every response and decision to this file, for `bench check`
     #[arg(long, value_name = "FILE")]
     pub(super) history: Option<PathBuf>,
+    /// Write the nodes' hop traces to this file, for `bench check`
+    #[arg(long, value_name = "FILE")]
+    pub(super) trace: Option<PathBuf>,
+    /// Write each lost query's coordinator and last step to this JSON Lines file
+    #[arg(long, value_name = "FILE")]
+    pub(super) lost_queries: Option<PathBuf>,
 }
 
 impl OutputArgs {
     /// Fails before the run, instead of after it, if an output file cannot be written.
     pub(super) fn check_writable(&self) -> anyhow::Result<()> {
-        for path in self.json.iter().chain(&self.history) {
+        for path in [&self.json, &self.history, &self.trace, &self.lost_queries]
+            .into_iter()
+            .flatten()
+        {
             fs::File::options()
                 .create(true)
                 .append(true)
@@ -37,7 +46,14 @@ impl OutputArgs {
         if let Some(path) = &self.history {
             history.write_file(path)?;
         }
+        if let Some((path, trace)) = self.trace.as_ref().zip(history.trace.as_ref()) {
+            trace.write_file(path)?;
+        }
         let summary = history.summarize_run()?;
+        if let Some(table) = &summary.time_table {
+            print!("{table}");
+            self.write_lost_queries(&table.lost_queries)?;
+        }
         for (kind, examples) in &summary.violation_examples {
             for example in examples {
                 eprintln!(
@@ -66,6 +82,17 @@ impl OutputArgs {
         }
         println!("{summary}");
         Ok(summary)
+    }
+
+    fn write_lost_queries(&self, queries: &[LostQuery]) -> anyhow::Result<()> {
+        let Some(path) = &self.lost_queries else {
+            return Ok(());
+        };
+        let lines = queries
+            .iter()
+            .map(|query| Ok(serde_json::to_string(query)? + "\n"));
+        fs::write(path, lines.collect::<anyhow::Result<String>>()?)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub(super) fn write_json(&self, value: &impl serde::Serialize) -> anyhow::Result<()> {

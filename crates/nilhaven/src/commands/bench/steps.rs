@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use nilhaven_bench::workload::EventPlan;
 use nilhaven_bench::{
-    HistoryParameters, LoadOptions, RemoteRun, RunHistory, create_cluster_spec,
+    HistoryParameters, LoadOptions, RemoteRun, RunHistory, RunTrace, create_cluster_spec,
     create_scoring_injection, load_history,
 };
 use nilhaven_cluster::{Hosts, PreparedCluster, prepare};
@@ -86,6 +86,12 @@ pub(super) enum Step {
         /// Write the summary and the per-second timeline to this file
         #[arg(long, value_name = "FILE")]
         json: Option<PathBuf>,
+        /// The file that --trace wrote in the same run, from which to print where the time goes
+        #[arg(long, value_name = "FILE")]
+        trace: Option<PathBuf>,
+        /// Write each lost query's coordinator and last step to this JSON Lines file
+        #[arg(long, value_name = "FILE", requires = "trace")]
+        lost_queries: Option<PathBuf>,
         /// A JSON Lines file of reports whose import ended before the run
         #[arg(long, value_name = "FILE", requires = "importer")]
         imported: Option<PathBuf>,
@@ -209,16 +215,23 @@ pub(super) fn run_step(step: Step) -> anyhow::Result<()> {
         Step::Check {
             file,
             json,
+            trace,
+            lost_queries,
             imported,
             importer,
         } => {
             let mut history = RunHistory::read_file(&file)?;
+            if let Some(path) = trace {
+                history.trace = Some(RunTrace::read_file(&path, history.context.query_ids)?);
+            }
             if let Some((member, path)) = importer.zip(imported) {
                 history.add_imported_reports(member, &path)?;
             }
             OutputArgs {
                 json,
                 history: None,
+                trace: None,
+                lost_queries,
             }
             .finish_run(history)
         }
