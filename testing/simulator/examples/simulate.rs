@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use clap::Parser;
 use nilhaven_simulator::{
-    Mode, Statistics, run_disaster_schedule, run_marker_schedule, run_schedule,
+    Mode, Statistics, run_disaster_schedule, run_home_disaster_schedule, run_home_schedule,
+    run_marker_schedule, run_schedule,
 };
 
 /// Runs random schedules of the query protocol.
@@ -22,6 +23,9 @@ struct Arguments {
     /// Interrupt recoveries while a minority is down.
     #[arg(long)]
     markers: bool,
+    /// Add committees that take over members' homes. It applies to all but --markers.
+    #[arg(long)]
+    homes: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -52,12 +56,18 @@ fn main() -> ExitCode {
     };
     let run_seed = |seed| {
         if arguments.disasters {
-            run_disaster_schedule(seed).map(|counts| Statistics {
+            let run_disasters = match arguments.homes {
+                true => run_home_disaster_schedule,
+                false => run_disaster_schedule,
+            };
+            run_disasters(seed).map(|counts| Statistics {
                 outcome_count: counts.repeated_count as u64,
                 ..Statistics::default()
             })
         } else if arguments.markers {
             run_marker_schedule(seed)
+        } else if arguments.homes {
+            run_home_schedule(mode, seed)
         } else {
             run_schedule(mode, seed)
         }

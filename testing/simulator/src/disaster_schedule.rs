@@ -12,7 +12,7 @@ use nilhaven_protocol::timing::QUERY_DEADLINE;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 
-use crate::{Cluster, DiskFault, Mode, Request, Scenario, SimulationRng, Violation};
+use crate::{Cluster, DiskFault, Fixture, Mode, Request, Scenario, SimulationRng, Violation};
 
 const DISASTER_COUNT: usize = 3;
 /// The members below this number query, restart and lose their disks. The others keep running.
@@ -38,14 +38,23 @@ struct DisasterSchedule {
 
 /// Checks that no query ID gets two answers, that only real losses expire IDs, and that verdicts resume.
 pub fn run_disaster_schedule(seed: u64) -> Result<DisasterCounts, Violation> {
+    run_with_committees(seed, 1)
+}
+
+/// The same with an added committee, which is the only home of one querier and half of the other's.
+pub fn run_home_disaster_schedule(seed: u64) -> Result<DisasterCounts, Violation> {
+    run_with_committees(seed, 2)
+}
+
+fn run_with_committees(seed: u64, committee_count: u8) -> Result<DisasterCounts, Violation> {
     let mut rng = SimulationRng::seed_from_u64(seed);
     let scenario = Scenario {
         mode: Mode::System,
         aggregator_count: if rng.random() { 3 } else { 5 },
-        committee_count: 1,
+        committee_count,
         retention_s: 3600,
     };
-    let cluster = Cluster::new(scenario, rng.random());
+    let cluster = Cluster::from_fixture(Fixture::load_with_homes(scenario), rng.random());
     let mut aggregators = cluster.list_nodes();
     aggregators.retain(|node| matches!(node, NodeId::Aggregator { .. }));
     let mut schedule = DisasterSchedule {
@@ -63,7 +72,14 @@ pub fn run_disaster_schedule(seed: u64) -> Result<DisasterCounts, Violation> {
             }
         }
         schedule.run_queries(3);
+        // The committee is added before the first disaster or after it.
+        if committee_count > 1 && round == 0 && schedule.rng.random() {
+            schedule.install_last_manifest();
+            schedule.cluster.run_for(2 * SECOND);
+            schedule.run_queries(3);
+        }
         schedule.cause_disaster();
+        schedule.install_last_manifest();
         let retry_count = schedule.rng.random_range(2..12);
         (0..retry_count).for_each(|_| schedule.run_queries(0));
         if schedule.rng.random() {
@@ -91,6 +107,13 @@ impl DisasterSchedule {
                 .submit_request(request, self.rng.random_range(0..2));
         }
         self.cluster.run_for(QUERY_DEADLINE);
+    }
+
+    fn install_last_manifest(&mut self) {
+        let version = self.cluster.fixture.scenario.committee_count.into();
+        for node in self.cluster.list_nodes() {
+            self.cluster.install_manifest(node, version);
+        }
     }
 
     fn set_clocks(&mut self, offset_ms: i64) {

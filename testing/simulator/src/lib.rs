@@ -26,7 +26,7 @@ mod schedule;
 
 pub use checker::{Attempts, Checker, Statistics, Violation};
 pub use cluster::{Answer, Cluster, TraceEntry};
-pub use disaster_schedule::{DisasterCounts, run_disaster_schedule};
+pub use disaster_schedule::{DisasterCounts, run_disaster_schedule, run_home_disaster_schedule};
 pub use disk::DiskFault;
 pub use hardware::{Cores, Hardware, Steal};
 pub use levels::Levels;
@@ -39,7 +39,8 @@ pub use network::{Conditions, Frame};
 pub use request::{Request, create_value};
 pub use scenario::{Fixture, Mode, START_UNIX_MS, Scenario};
 pub use schedule::{
-    run_audit_schedule, run_marker_schedule, run_member_outage_schedule, run_schedule,
+    run_audit_schedule, run_home_schedule, run_marker_schedule, run_member_outage_schedule,
+    run_schedule,
 };
 
 /// The generator of every simulated choice. Its output is the same on all platforms.

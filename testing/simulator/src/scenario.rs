@@ -8,7 +8,7 @@ use nilhaven_crypto::oprf::{CombinedKey, KeyShare};
 use nilhaven_crypto::sharing::FlagKeys;
 use nilhaven_manifest::testing::generate_consortium;
 use nilhaven_manifest::{
-    AggregatorSecrets, Manifest, MemberId, MemberSecrets, RoutingEntry, SecretKeys,
+    AggregatorSecrets, HomeAssignment, Manifest, MemberId, MemberSecrets, RoutingEntry, SecretKeys,
 };
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_publishing::Topology;
@@ -68,12 +68,18 @@ pub struct Fixture {
 impl Fixture {
     /// Returns the fixture of `scenario`, with authenticated sums if it has member nodes.
     pub fn load(scenario: Scenario) -> Arc<Self> {
-        Self::load_cached(scenario, scenario.mode != Mode::Registers)
+        Self::load_cached(scenario, scenario.mode != Mode::Registers, false)
+    }
+
+    /// Like [`Self::load`], but an added committee takes over members' homes in every way that a manifest allows.
+    /// In version 2, member 0 has committee 1, member 1 both, member 2 committee 0, and member 3 the hash.
+    pub fn load_with_homes(scenario: Scenario) -> Arc<Self> {
+        Self::load_cached(scenario, scenario.mode != Mode::Registers, true)
     }
 
     /// Like [`Self::load`] without `authenticates_sums`, as in a consortium founded before release 0.5.0.
     pub fn load_unauthenticated(scenario: Scenario) -> Arc<Self> {
-        Self::load_cached(scenario, false)
+        Self::load_cached(scenario, false, false)
     }
 
     /// Like [`Self::load`], but applies `edit_manifests` to all versions. The result is not cached.
@@ -85,15 +91,16 @@ impl Fixture {
     }
 
     /// A key ceremony costs more than a whole schedule.
-    fn load_cached(scenario: Scenario, authenticates_sums: bool) -> Arc<Self> {
-        static FIXTURES: Mutex<BTreeMap<(Scenario, bool), Arc<Fixture>>> =
-            Mutex::new(BTreeMap::new());
+    fn load_cached(scenario: Scenario, authenticates_sums: bool, has_homes: bool) -> Arc<Self> {
+        type Key = (Scenario, bool, bool);
+        static FIXTURES: Mutex<BTreeMap<Key, Arc<Fixture>>> = Mutex::new(BTreeMap::new());
         let mut fixtures = FIXTURES
             .lock()
             .expect("generating a fixture does not panic");
-        let generate = || Arc::new(Self::generate(scenario, authenticates_sums, |_| {}));
+        let edit_manifests = if has_homes { add_homes } else { |_: &mut _| {} };
+        let generate = || Arc::new(Self::generate(scenario, authenticates_sums, edit_manifests));
         fixtures
-            .entry((scenario, authenticates_sums))
+            .entry((scenario, authenticates_sums, has_homes))
             .or_insert_with(generate)
             .clone()
     }
@@ -174,6 +181,35 @@ impl Fixture {
     /// Returns the size of a quorum.
     pub fn get_threshold(&self) -> usize {
         usize::from(self.manifests[0].threshold())
+    }
+}
+
+/// By member ID modulo 4, the new homes in versions 2 and 3. An empty one leaves the member's as it is.
+const HOMES: [[&[u8]; 2]; 4] = [
+    [&[1], &[1, 2]],
+    [&[0, 1], &[2, 1, 0, 2]],
+    [&[0], &[2]],
+    [&[], &[2]],
+];
+
+fn add_homes(manifests: &mut [Manifest]) {
+    for index in 1..manifests.len() {
+        let previous = &manifests[index - 1];
+        let mut manifest = Manifest {
+            routing: manifests[index].routing.clone(),
+            ..previous.draft_successor()
+        };
+        for entry in &previous.members {
+            let committees = HOMES[usize::from(entry.id.0) % HOMES.len()][index - 1];
+            if !committees.is_empty() {
+                (manifest.homes.entry(entry.id).or_default()).push(HomeAssignment {
+                    from_ms: manifest.routing[index].from_ms,
+                    committees: committees.to_vec(),
+                });
+            }
+        }
+        (manifest.check_succession(previous)).expect("HOMES moves IDs only to added committees");
+        manifests[index] = manifest;
     }
 }
 

@@ -3,6 +3,8 @@
 mod clock_errors;
 mod markers;
 
+use std::sync::Arc;
+
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{MemberMessage, Rejection};
@@ -91,6 +93,19 @@ pub fn run_audit_schedule(seed: u64) -> Result<Statistics, Violation> {
     run_schedule_with(Mode::System, seed, RESTART_PROBABILITY, true)
 }
 
+/// Like [`run_schedule`], always with added committees, and with the homes of [`Fixture::load_with_homes`].
+pub fn run_home_schedule(mode: Mode, seed: u64) -> Result<Statistics, Violation> {
+    let mut rng = SimulationRng::seed_from_u64(seed);
+    let (aggregator_count, committee_count) = pick_one(&[(3, 2), (3, 3), (3, 3), (5, 2)], &mut rng);
+    let fixture = Fixture::load_with_homes(Scenario {
+        mode,
+        aggregator_count,
+        committee_count,
+        retention_s: pick_one(&[1, 3600], &mut rng),
+    });
+    run_fixture(fixture, rng, RESTART_PROBABILITY, false)
+}
+
 fn run_schedule_with(
     mode: Mode,
     seed: u64,
@@ -113,6 +128,16 @@ fn run_schedule_with(
         3 => Fixture::load_unauthenticated(scenario),
         _ => Fixture::load(scenario),
     };
+    run_fixture(fixture, rng, member_restart_probability, has_audits)
+}
+
+fn run_fixture(
+    fixture: Arc<Fixture>,
+    mut rng: SimulationRng,
+    member_restart_probability: f64,
+    has_audits: bool,
+) -> Result<Statistics, Violation> {
+    let scenario = fixture.scenario;
     let cluster = Cluster::from_fixture(fixture, rng.random());
     let mut schedule = Schedule::new(cluster, scenario, rng, has_audits);
     schedule.inject_faults(member_restart_probability);

@@ -1,8 +1,9 @@
 //! A quick run of random schedules. `examples/simulate.rs` runs more.
 
 use nilhaven_simulator::{
-    Mode, Statistics, Violation, run_audit_schedule, run_disaster_schedule, run_marker_schedule,
-    run_member_outage_schedule, run_schedule,
+    DisasterCounts, Mode, Statistics, Violation, run_audit_schedule, run_disaster_schedule,
+    run_home_disaster_schedule, run_home_schedule, run_marker_schedule, run_member_outage_schedule,
+    run_schedule,
 };
 
 fn run_seeds(
@@ -22,6 +23,15 @@ fn register_schedules_have_duels_bad_disks_and_handovers_but_no_violation() {
     assert!(totals.rival_count > 500, "{totals:?}");
     assert!(totals.bad_disk_count > 1500, "{totals:?}");
     assert!(totals.handover_count > 100, "{totals:?}");
+}
+
+#[test]
+fn home_schedules_hand_values_over_without_a_violation() {
+    let totals = run_seeds(500, |seed| run_home_schedule(Mode::Registers, seed));
+    assert!(totals.handover_count > 200, "{totals:?}");
+    let totals = run_seeds(40, |seed| run_home_schedule(Mode::System, seed));
+    assert!(totals.handover_count > 20, "{totals:?}");
+    assert!(totals.outcome_count > 300, "{totals:?}");
 }
 
 #[test]
@@ -55,10 +65,18 @@ fn audit_schedules_accuse_no_honest_member() {
 
 #[test]
 fn disaster_schedules_expire_ids_but_change_no_answer() {
+    check_disasters(run_disaster_schedule);
+}
+
+#[test]
+fn disasters_change_no_answer_of_members_with_homes() {
+    check_disasters(run_home_disaster_schedule);
+}
+
+fn check_disasters(run_seed: fn(u64) -> Result<DisasterCounts, Violation>) {
     let (mut repeated_count, mut expired_count) = (0, 0);
     for seed in 0..12 {
-        let counts = run_disaster_schedule(seed)
-            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        let counts = run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         repeated_count += counts.repeated_count;
         expired_count += counts.expired_count;
     }

@@ -12,6 +12,7 @@ mod flags;
 mod forecasts;
 mod gateway;
 mod handover;
+mod homes;
 mod known_issues;
 mod lost_values;
 mod outdated_tables;
