@@ -85,4 +85,17 @@ A move starts the daily budget of the new home at zero use, so it can grant one 
 
 ## Privacy
 
-A responder sees which committee sent a batch, so it can narrow the asker down to the members of that committee.
+A responder sees which committee sent a batch. `examples/home_committees.rs` of the privacy model gives the probability that its best guess names the asker of one token, with the workloads' skew of 0.8.
+The second figure is the busiest committee's share of the load.
+
+| members, committees | hash | member ID mod count (the prototype) | drafted homes |
+|---|---|---|---|
+| 40, 4 | .165; .250 | .384; .336 | .213; .250 |
+| 200, 4 | .100; .250 | .232; .303 | .199; .251 |
+| 200, 8 | .100; .125 | .324; .192 | .202; .126 |
+
+The first build let a list's entries take turns by the ID's timestamp. I had taken that for a matter of P2 alone. But IDs are fresh, and the schedule is public, so at any moment a responder
+faces members that are not spread at all: the prototype's column. The large member's batches would also be visibly larger. A hash of the ID, which responders never see, costs frames only for the
+few spread members, whose ticks are the fullest.
+
+What remains: repeated queries of one token show the whole home, and a spread member's set of committees can be unique. Spreading every large member over *all* committees would hide that among the large ones.

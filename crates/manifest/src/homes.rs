@@ -196,6 +196,15 @@ impl Manifest {
             }
         }
         let former_count = previous.map_or(0, Manifest::count_routed_committees);
+        // A region can never be corrected, so a misspelled one would leave its committee unused.
+        for (_, region) in self.committee_regions.range(former_count..) {
+            require!(
+                (self.members.iter())
+                    .any(|entry| entry.declaration.region.as_ref() == Some(region)),
+                "committee_regions",
+                "region {region} has no member; each one runs `nilhaven org declare --region {region}`, and is in --update"
+            );
+        }
         if let Some((committee, count)) = self.find_small_committee(previous) {
             require!(
                 former_count == self.count_routed_committees(),

@@ -6,6 +6,7 @@ mod changes;
 mod committees;
 mod disputes;
 mod flag_details;
+mod homes;
 mod joining;
 pub mod load;
 mod mistakes;
