@@ -176,6 +176,13 @@ groups:
         annotations:
           summary: The node has no agreed time, without which reports neither expire nor decay
 
+      - alert: NilhavenTimeUnconfirmed
+        expr: nilhaven_time_confirmation_needed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The wall clocks differ from the observed time, as after a power cut; check them, and run confirm-time
+
       - alert: NilhavenTooFewReplicas
         expr: max(nilhaven_replica_connected_nodes) < 3
         for: 1m

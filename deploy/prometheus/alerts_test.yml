@@ -30,6 +30,7 @@ tests:
       - {series: nilhaven_replica_connected_nodes, values: 3x20}
       - {series: nilhaven_replica_restore_unfinished, values: 0x15 1x2 0x1}
       - {series: nilhaven_store_time_known, values: 0x2 1x17}
+      - {series: nilhaven_time_confirmation_needed, values: 1 0x19}
       - {series: nilhaven_transport_rejected_connections_total, values: 0x20}
       - {series: nilhaven_store_storage_failures_total, values: 0x20}
       - {series: nilhaven_acceptor_disk_errors_total, values: 0x20}
@@ -98,6 +99,7 @@ tests:
       - {series: nilhaven_replica_connected_nodes, values: 2x20}
       - {series: nilhaven_replica_restore_unfinished, values: 1x20}
       - {series: nilhaven_store_time_known, values: 0x20}
+      - {series: nilhaven_time_confirmation_needed, values: 1x20}
       - {series: nilhaven_transport_rejected_connections_total, values: 0+1x20}
       - {series: nilhaven_store_storage_failures_total, values: 0+1x20}
       - {series: nilhaven_acceptor_disk_errors_total, values: 0+1x20}
@@ -126,6 +128,7 @@ tests:
           - {labels: '{alertname="NilhavenReportsNotSaved"}', value: 1}
           - {labels: '{alertname="NilhavenScorerFailing"}', value: 1}
           - {labels: '{alertname="NilhavenTimeUnknown"}', value: 1}
+          - {labels: '{alertname="NilhavenTimeUnconfirmed"}', value: 1}
           - {labels: '{alertname="NilhavenTooFewReplicas"}', value: 1}
           - {labels: '{alertname="NilhavenRestoreUnfinished"}', value: 1}
           - {labels: '{alertname="NilhavenWrongKeyShare"}', value: 1}

@@ -22,10 +22,11 @@ Keeping the cursor before every notice that is ahead was rejected on paper: one 
 | offers, votes, and the state `expired` | late, but an own dispute that was ahead was not offered | no earliest time |
 | a decision's time | counts as a review until the ballot freezes, by the same time | none |
 | audit entries, and their write copies | dated early | the latest time, or none if there is no bound |
+| the start of a history after an accepted loss | disputes from just before it were not matched with restored reports | no time, so that all are |
 | whether an approval is a withdrawal | a withdrawal at an old store was acknowledged like a grant | the latest time |
 | tokens, certificates, approvals and single sign-on | they use the range | none |
 | purges and the deletion of old disputes | late | none |
 | compaction, sweeps and the scoring queue | a confirmation makes one run early | none |
 | statistics, query IDs and `confirmed_at` | they use the committee's clock | none |
 
-**Tests.** `time_that_lags_neither_drops_a_notice_nor_shortens_its_review` and `entry_is_not_backdated_while_the_time_is_in_doubt`.
+**Tests.** `time_that_lags_neither_drops_a_notice_nor_shortens_its_review` and `entry_is_not_backdated_while_the_time_is_in_doubt`, and on processes the last two of `power_cuts.rs`.

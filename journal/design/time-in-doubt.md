@@ -1,5 +1,7 @@
 # Covers and first starts while the time is in doubt
 
+For a doubt of up to a day, [members now answer](lagging-time.md).
+
 ## Problem
 
 Two wrong answers broke P7, each with a reproduction on real processes:

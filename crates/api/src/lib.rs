@@ -31,7 +31,6 @@ mod service_report;
 mod staging;
 mod statistics;
 mod status;
-mod time_range;
 mod token;
 mod trace;
 mod variant;
@@ -74,6 +73,7 @@ pub use identifier::{
 pub use jiff::civil::Date;
 pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
 pub use nilhaven_manifest::Verdict;
+pub use nilhaven_time::TimeRange;
 pub use problem::{FieldError, Problem, ProblemCode};
 pub use provenance::{Origin, Provenance, RebuildDetails};
 pub use query::{
@@ -104,7 +104,6 @@ pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, StagedMember, Status, StoreState,
     TrafficSample, TrafficWindow,
 };
-pub use time_range::{MAX_TIME_LAG_MS, TimeRange};
 pub use token::{
     CONFIG_TOKEN_NAME, Caller, CreatedToken, Credential, HashedToken, RECOVERY_TOKEN_NAME, Scope,
     ScopeSet, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenList, TokenName,

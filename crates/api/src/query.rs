@@ -112,8 +112,8 @@ pub struct VerdictResponse {
     /// Whether `members_counted` equals `member_count`. If false, `clear` may miss a report.
     #[serde(rename = "complete")]
     pub is_complete: bool,
-    /// Whether a member is covered, so that a report may count after its expiry or decay. It does not
-    /// depend on any report, and is serialized only if true.
+    /// Whether a member is covered, or its time lags after a power cut, so that a report may count after its
+    /// expiry or decay. It does not depend on any report, and is serialized only if true.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_include_expired: bool,
     /// Whether the manifest lets members count before they have applied its `max_report_age_days`, so that a report

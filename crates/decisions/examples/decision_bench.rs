@@ -69,6 +69,7 @@ impl Arguments {
         let scoring = Scoring {
             covers: Vec::new(),
             format: SumFormat::TalliesOnly,
+            is_time_lagging: false,
             digest: [1; 32],
             answered: (0..RESPONDER_COUNT).collect(),
             nonces: vec![Nonce([2; 8]); RESPONDER_COUNT],

@@ -18,20 +18,24 @@ use std::path::{Path, PathBuf};
 use nilhaven_protocol::decision_store::Marks;
 use nilhaven_protocol::message::encode_with_prefix;
 use nilhaven_protocol::value::Proposal;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::version_1::ProposalV1;
+use crate::version_2::ProposalV2;
 
-/// Version of the segments that are written. Those of versions 1 to 3 are read too.
-pub const FORMAT_VERSION: u32 = 4;
+/// Version of the segments that are written. Those of versions 1 to 4 are read too.
+pub const FORMAT_VERSION: u32 = 5;
 
 /// Length of a segment's header.
 pub const HEADER_BYTES: usize = 28;
 
 const SEGMENT_MAGIC: [u8; 8] = *b"NHDECIS\0";
 const SEGMENT_SUFFIX: &str = ".segment";
-/// Lets the parser find the next frame after a corrupt one. Records are unchanged since version 3.
-const FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x03];
+/// Lets the parser find the next frame after a corrupt one.
+const FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x05];
+/// Version 4 has the same records.
+const VERSION_3_FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x03];
 /// Version 2 has no [`Record::Copy`], and stores copies like votes.
 const VERSION_2_FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x02];
 const VERSION_1_FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x9b];
@@ -69,10 +73,24 @@ impl Record<'_> {
     }
 }
 
+/// A [`Record`] whose proposal has the earlier form `P`.
 #[derive(Deserialize)]
-enum RecordV1 {
-    Proposal(ProposalV1),
+enum FormerRecord<P> {
+    Proposal(P),
     Marks(Marks),
+    Copy(P),
+}
+
+fn decode_former_record<P: DeserializeOwned + Into<Proposal>>(
+    body: &[u8],
+) -> Option<Record<'static>> {
+    Some(
+        match postcard::from_bytes_exact::<FormerRecord<P>>(body).ok()? {
+            FormerRecord::Proposal(proposal) => Record::Proposal(Cow::Owned(proposal.into())),
+            FormerRecord::Marks(marks) => Record::Marks(marks),
+            FormerRecord::Copy(proposal) => Record::Copy(Cow::Owned(proposal.into())),
+        },
+    )
 }
 
 /// The position of one frame in the log.
@@ -137,9 +155,12 @@ pub fn encode_frame(record: &Record<'_>, offset: u64) -> Vec<u8> {
 /// Decodes the frame at the start of `bytes`, which is at log offset `offset`.
 pub fn decode_frame(bytes: &[u8], offset: u64) -> Option<(Location, Record<'static>)> {
     let (&marker, rest) = bytes.split_first_chunk()?;
-    if ![FRAME_MARKER, VERSION_2_FRAME_MARKER, VERSION_1_FRAME_MARKER].contains(&marker) {
-        return None;
-    }
+    let decode_record: fn(&[u8]) -> Option<Record<'static>> = match marker {
+        FRAME_MARKER => |body| postcard::from_bytes_exact(body).ok(),
+        VERSION_2_FRAME_MARKER | VERSION_3_FRAME_MARKER => decode_former_record::<ProposalV2>,
+        VERSION_1_FRAME_MARKER => decode_former_record::<ProposalV1>,
+        _ => return None,
+    };
     let (length, rest) = rest.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
@@ -147,15 +168,7 @@ pub fn decode_frame(bytes: &[u8], offset: u64) -> Option<(Location, Record<'stat
         return None;
     }
     let length = u32::try_from(FRAME_HEADER_BYTES + body.len()).ok()?;
-    let record = if marker != VERSION_1_FRAME_MARKER {
-        postcard::from_bytes_exact(body).ok()?
-    } else {
-        match postcard::from_bytes_exact(body).ok()? {
-            RecordV1::Proposal(proposal) => Record::Proposal(Cow::Owned(proposal.into())),
-            RecordV1::Marks(marks) => Record::Marks(marks),
-        }
-    };
-    Some((Location { offset, length }, record))
+    Some((Location { offset, length }, decode_record(body)?))
 }
 
 /// Returns the length and checksum fields of the valid frame at the start of `bytes`.

@@ -14,6 +14,7 @@ mod metadata;
 mod range_reader;
 mod segment_file;
 mod version_1;
+mod version_2;
 mod writer;
 
 use std::borrow::Cow;

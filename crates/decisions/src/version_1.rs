@@ -23,6 +23,7 @@ impl From<ProposalV1> for Proposal {
             nonces,
             covers: Vec::new(),
             format: SumFormat::Version1,
+            is_time_lagging: false,
         });
         Self {
             ballot: proposal.ballot,

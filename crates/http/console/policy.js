@@ -30,7 +30,7 @@ export function createVerdictBadge(verdict, isComplete = true) {
 /** Returns a note for each field of `answer` which says that reports may count after their expiry, or by another maximum age. */
 export function createCaveatNotes(answer) {
   const texts = [
-    answer.may_include_expired && "A member was checked by standby, so a report that has expired since it stopped may still count.",
+    answer.may_include_expired && "A member was checked by standby or has had a power cut, so a report that has expired since it stopped may still count.",
     answer.may_use_former_report_age && "The maximum report age is changing, so a member may still count its reports by the previous one.",
   ];
   return texts.filter(Boolean).map((text) => createElement("p", "note", text));

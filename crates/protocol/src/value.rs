@@ -34,6 +34,8 @@ pub struct Scoring {
     pub covers: Vec<Cover>,
     /// What the entries' sums consist of.
     pub format: SumFormat,
+    /// Whether the time of a member in `answered` lagged. It is in the value, so that retries say the same.
+    pub is_time_lagging: bool,
 }
 
 /// The meaning of [`Entry::masked_sums`]. Coordinators create only [`Self::WithFlags`]; the others open stored values.

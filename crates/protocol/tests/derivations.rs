@@ -44,6 +44,7 @@ fn derived_values_are_pinned() {
     let fingerprint = compute_fingerprint(7, 1, &[b"ab", b"c"]);
     let labels = key.derive_labels(&fingerprint, 3, 2);
     let batch = Batch {
+        lagging_unix_ms: None,
         flag_key_versions: vec![(MemberId(4), 2)],
         batch_id: 9,
         manifest_version: 3,

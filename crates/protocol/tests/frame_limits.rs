@@ -50,6 +50,7 @@ fn create_shares(share_count: usize) -> AggregatorMessage {
         counts: None,
         shares: vec![Default::default(); share_count].into(),
         has_flags: true,
+        is_time_lagging: false,
     };
     AggregatorMessage::Shares(shares)
 }
@@ -150,6 +151,7 @@ fn the_largest_promise_fits_a_frame() {
         nonces: vec![Nonce::default()],
         covers: vec![cover; MAX_MEMBERS],
         format: SumFormat::WithFlags,
+        is_time_lagging: false,
     };
     let accepted = Accepted {
         ballot: Ballot::default(),

@@ -65,6 +65,7 @@ fn list_answered_batches(steps: &[&[(u8, u64)]]) -> Vec<u64> {
                     unix_ms,
                     labels: Vec::new(),
                     sealed_tokens: Vec::new(),
+                    lagging_unix_ms: None,
                     flag_key_versions: Vec::new(),
                 }),
             }));
@@ -124,6 +125,7 @@ fn get_decline_cause(min_flag_key_version: u32, key_version: u32) -> DeclineCaus
             unix_ms: 0,
             labels: Vec::new(),
             sealed_tokens: Vec::new(),
+            lagging_unix_ms: None,
             flag_key_versions: vec![(MemberId(0), key_version)],
         }),
     }));

@@ -84,7 +84,7 @@ class VerdictResponse:
 
     `members_counted` of the consortium's `member_count` members have their reports in the sums,
     and `responders` of those answered live. Unless `complete`, `clear` may miss a report.
-    With `may_include_expired`, a covered member's report may count after its expiry.
+    With `may_include_expired`, a cover or a power cut may make a report count after its expiry.
     With `may_use_former_report_age`, a report may count, or be missing, by an earlier maximum age.
     """
 

@@ -171,6 +171,7 @@ pub fn create_value(
         nonces,
         covers: Vec::new(),
         format: SumFormat::TalliesOnly,
+        is_time_lagging: false,
     });
     let entry = Entry {
         key,

@@ -87,6 +87,7 @@ impl History {
         let shares = QueryShares {
             proposed_at_ms: 0,
             has_flags: false,
+            is_time_lagging: false,
             synced: Default::default(),
             query_id: self.request.key.query_id,
             ballot: proposal.ballot,

@@ -1,4 +1,4 @@
-"""After a reboot of the whole consortium over midnight, no cover may use the previous day.
+"""After the whole consortium has been off for over a day, no cover may use an earlier day.
 
 The holders confirm the time one by one, and the cover must return.
 """
@@ -47,7 +47,7 @@ def find_violation(consortium):
     for holder in holders:
         path = holder.nodes[0].directory / "manifests" / "clock.json"
         path.write_text(path.read_text().replace(boot_id, str(uuid.uuid4())))
-    clock_offset_s = midnight_s + 60 - int(time.time())
+    clock_offset_s = midnight_s + DAY_S + 60 - int(time.time())
     clocks.set_offset("all", clock_offset_s)
     start_nodes([node for node in consortium.list_nodes() if node not in owner.nodes])
     time.sleep(VISIBILITY_DELAY_S)

@@ -141,10 +141,14 @@ fn write_fixture_contents(store: &mut impl DecisionStore, keys: &[QueryKey], ver
         watermark_ms: 1_799_999_000_000,
     };
     store.write_marks(marks).unwrap();
-    store
-        .append_copy(&create_proposal(3, keys.iter().copied()))
-        .unwrap();
-    store.append(&create_proposal(3, [keys[1]])).unwrap();
+    let [copy, vote] = [keys, &keys[1..]].map(|keys| {
+        let mut proposal = create_proposal(3, keys.iter().copied());
+        let basis = std::sync::Arc::make_mut(&mut proposal.basis);
+        basis.scoring.as_mut().unwrap().is_time_lagging = version >= 5;
+        proposal
+    });
+    store.append_copy(&copy).unwrap();
+    store.append(&vote).unwrap();
     let mut metadata = create_metadata(2);
     metadata.recovery_epochs = (version >= 4).then_some([1, 2, 0, 0, 0, 0, 0, 0, 300]);
     if version >= 4 {
@@ -161,6 +165,11 @@ fn version_3_fixture_is_readable() {
 #[test]
 fn version_4_fixture_is_readable() {
     assert_fixture_is_readable(4);
+}
+
+#[test]
+fn version_5_fixture_is_readable() {
+    assert_fixture_is_readable(5);
 }
 
 /// With `NILHAVEN_UPDATE_FIXTURES` set, this first rewrites the current version's fixture, which is allowed only before its release.
@@ -204,7 +213,7 @@ fn assert_fixture_is_readable(version: u32) {
 fn unknown_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let mut header = FIXTURE[..HEADER_BYTES - 4].to_vec();
-    header[8] = 5;
+    header[8] = FORMAT_VERSION as u8 + 1;
     header.extend(crc32fast::hash(&header).to_le_bytes());
     fs::write(directory.path().join(FIRST_SEGMENT_NAME), header).unwrap();
     let error = DiskStore::open(directory.path(), DiskOptions::default(), drop)

@@ -70,6 +70,7 @@ pub fn create_proposal(round: u64, keys: impl IntoIterator<Item = QueryKey>) -> 
     let scoring = Scoring {
         covers: Vec::new(),
         format: SumFormat::TalliesOnly,
+        is_time_lagging: false,
         digest: [round as u8; 32],
         answered: [0, 1, 9].into_iter().collect(),
         nonces: vec![Nonce(round.to_le_bytes()); 3],

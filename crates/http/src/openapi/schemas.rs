@@ -174,7 +174,7 @@ fn build_query_schemas() -> Value {
         "complete": describe_type("boolean", "Whether `members_counted` equals `member_count`."),
         "may_include_expired": describe_type(
             "boolean",
-            "Present if a member is covered: its reports can count until the midnight UTC after their expiry.",
+            "Present if a member is covered, or its time lags after a power cut: its reports can count after their expiry.",
         ),
         "may_use_former_report_age": describe_type(
             "boolean",

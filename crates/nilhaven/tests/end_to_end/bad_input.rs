@@ -134,7 +134,7 @@ fn invalid_peers_are_logged_and_refused() {
             aggregator_message,
             "the role of member-5-node-2 does not permit this message",
         ),
-        (vec![0xff; 40], "frame is not a nilhaven-query/6 message"),
+        (vec![0xff; 40], "frame is not a nilhaven-query/7 message"),
     ] {
         let log_path = &cluster.file.find_node("a0").unwrap().log;
         wait_until(expected_log, || {

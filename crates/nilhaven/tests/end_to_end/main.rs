@@ -27,6 +27,7 @@ mod maintenance;
 mod member_clocks;
 mod midnight;
 mod model;
+mod power_cuts;
 mod privacy;
 mod publishing;
 mod quotas;

@@ -215,6 +215,14 @@ fn get_clock_path(cluster: &TestCluster, name: &str) -> PathBuf {
     config_path.with_file_name("manifests/clock.json")
 }
 
+/// Edits the saved clock of the stopped node `name`.
+pub fn edit_clock_file(cluster: &TestCluster, name: &str, edit: impl FnOnce(&mut Value)) {
+    let path = get_clock_path(cluster, name);
+    let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    edit(&mut file["content"]);
+    std::fs::write(&path, file.to_string()).unwrap();
+}
+
 #[test]
 fn aggregators_that_all_jump_ahead_neither_hide_nor_purge_a_report() {
     check_jump_of_all_aggregators(false);
@@ -301,11 +309,11 @@ fn simulate_reboot(cluster: &TestCluster, outage: SignedDuration) {
             .ok_or(starts)
     });
     cluster.kill_member("m02");
-    let mut file = read_file();
-    file["content"]["boot_id"] = json!("another boot");
-    let origin = &mut file["content"]["observation"]["time"]["origin_unix_ms"];
-    *origin = json!(origin.as_i64().unwrap() - outage.as_millis() as i64);
-    std::fs::write(&path, file.to_string()).unwrap();
+    edit_clock_file(cluster, NODE, |clock| {
+        clock["boot_id"] = json!("another boot");
+        let origin = &mut clock["observation"]["time"]["origin_unix_ms"];
+        *origin = json!(origin.as_i64().unwrap() - outage.as_millis() as i64);
+    });
 }
 
 fn wait_for_uncertain_expiry(cluster: &TestCluster) {
@@ -407,16 +415,15 @@ fn outage_with_a_reboot_needs_no_confirmation_while_the_other_members_run() {
     let purge = save_expiring_reports(&cluster);
     simulate_reboot(&cluster, DAY * 2);
     // The aggregators' recorded starts precede the outage too, so their new uptimes do not cover it.
-    let path = get_clock_path(&cluster, NODE);
-    let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    for start in file["content"]["aggregator_starts"]
-        .as_object_mut()
-        .unwrap()
-        .values_mut()
-    {
-        *start = json!(start.as_i64().unwrap() - (DAY * 2).as_millis() as i64);
-    }
-    std::fs::write(&path, file.to_string()).unwrap();
+    edit_clock_file(&cluster, NODE, |clock| {
+        for start in clock["aggregator_starts"]
+            .as_object_mut()
+            .unwrap()
+            .values_mut()
+        {
+            *start = json!(start.as_i64().unwrap() - (DAY * 2).as_millis() as i64);
+        }
+    });
     for name in AGGREGATORS {
         restart_with_clock_error(&cluster, name, SignedDuration::ZERO);
     }

@@ -274,6 +274,7 @@ mod tests {
                     answered: (0..1_000).collect(),
                     covers: Vec::new(),
                     format: SumFormat::TalliesOnly,
+                    is_time_lagging: false,
                     nonces: vec![Nonce::default(); 1_000],
                 }),
             }),

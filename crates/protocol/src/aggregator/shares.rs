@@ -83,6 +83,8 @@ impl<'a> CheckedAccept<'a> {
                 proposed_at_ms: self.accept.proposed_at_ms,
                 shares: entry.list_sums(format),
                 has_flags: format == SumFormat::WithFlags,
+                is_time_lagging: (self.scoring.as_ref())
+                    .is_some_and(|(scoring, _)| scoring.is_time_lagging),
                 synced,
             }
         };

@@ -1,13 +1,10 @@
 //! The wall clock of a majority of aggregator organizations, and the time by which reports expire.
 
+use nilhaven_time::select_agreed_time;
 use smallvec::SmallVec;
 
 use super::links::{Link, Links, list_organization_maxima};
 use crate::time::{MILLISECOND, MedianClocks, Micros, Now, select_median_clock};
-
-/// Clocks that differ by at most this much agree. It is below the store's tolerance of 60 s, so a
-/// choice among agreeing clocks revives no report.
-pub const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 
 /// The median of the aggregators' wall clocks.
 #[derive(Clone, Copy, Default)]
@@ -88,53 +85,5 @@ impl Links {
         let mut readings = list_clock_readings(self.iter(), now.monotonic);
         readings.sort_unstable();
         select_agreed_time(now.unix_ms, &readings, self.threshold)
-    }
-}
-
-/// Returns the median of `local_ms` and at least `minimum_count` `sorted_readings`.
-///
-/// The local clock is overruled only by all of the readings. If some of them support it against the
-/// median, several clocks are wrong, and the result is `None`.
-fn select_agreed_time(local_ms: u64, sorted_readings: &[u64], minimum_count: usize) -> Option<u64> {
-    let clocks = sorted_readings.iter().copied().chain([local_ms]);
-    let median_ms = select_median_clock(clocks, minimum_count + 1)?.earliest_ms;
-    let bounded_ms = local_ms.clamp(*sorted_readings.first()?, *sorted_readings.last()?);
-    (median_ms.abs_diff(bounded_ms) <= MAX_CLOCK_DIFFERENCE_MS).then(|| median_ms.min(bounded_ms))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const TRUE_MS: u64 = 1_800_000_000_000;
-
-    #[test]
-    fn agreed_time_tolerates_one_wrong_clock_and_never_overrules_two_right_ones() {
-        for (aggregator_count, threshold) in [(3, 2), (5, 3), (7, 4)] {
-            for heard_count in 0..=aggregator_count {
-                // Each base-3 digit makes one clock a day behind, right or a day ahead.
-                for errors in 0..3_u64.pow(heard_count + 1) {
-                    let read_clock =
-                        |index| TRUE_MS + errors / 3_u64.pow(index) % 3 * 86_400_000 - 86_400_000;
-                    let mut readings = Vec::from_iter((1..=heard_count).map(read_clock));
-                    readings.sort_unstable();
-                    let local_ms = read_clock(0);
-                    let agreed_ms = select_agreed_time(local_ms, &readings, threshold);
-                    let wrong_count = (0..=heard_count)
-                        .filter(|&index| read_clock(index) != TRUE_MS)
-                        .count();
-                    let is_expected = if readings.len() < threshold {
-                        agreed_ms.is_none()
-                    } else if wrong_count <= 1 {
-                        agreed_ms == Some(TRUE_MS)
-                    } else if local_ms == TRUE_MS && readings.contains(&TRUE_MS) {
-                        agreed_ms.is_none_or(|agreed_ms| agreed_ms == TRUE_MS)
-                    } else {
-                        true
-                    };
-                    assert!(is_expected, "{local_ms} {readings:?} gave {agreed_ms:?}");
-                }
-            }
-        }
     }
 }

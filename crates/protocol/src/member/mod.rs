@@ -18,10 +18,10 @@ mod ticks;
 mod tokenizer;
 mod trace;
 
-pub use committee_clock::MAX_CLOCK_DIFFERENCE_MS;
 pub use gateway::{Query, Ticket};
 pub use links::{AggregatorAddress, KeyState, LinkHealth};
 pub use log_check::{LOG_RECORD_INTERVAL, LogRecord, LogRefusal};
+pub use nilhaven_time::MAX_CLOCK_DIFFERENCE_MS;
 pub use node::{GatewayLoad, MemberEvent, MemberNode};
 pub use opening::Outcome;
 pub use responder::{DeclineCause, LevelSource};

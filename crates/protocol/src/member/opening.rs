@@ -26,7 +26,7 @@ pub enum Outcome {
         identifiers: PerIdentifier<(Tally, Verdict)>,
         /// The size of the responder set.
         counts: MemberCounts,
-        /// Whether a member is covered. It is false for a value of an earlier release, whose answer must not change.
+        /// Whether a member is covered, or its time lags. It is false for a value of an earlier release, whose answer must not change.
         may_include_expired: bool,
         /// `allows_former_report_age`, in the manifest version of the value.
         may_use_former_report_age: bool,
@@ -142,6 +142,7 @@ impl Opening {
                 && vote.manifest_version == shares.manifest_version
                 && vote.counts == shares.counts
                 && vote.has_flags == shares.has_flags
+                && vote.is_time_lagging == shares.is_time_lagging
                 && vote.shares.len() == shares.shares.len()
         })
     }
@@ -234,7 +235,8 @@ impl Opening {
             identifiers.map_or(Outcome::InvalidValue, |identifiers| Outcome::Verdict {
                 identifiers,
                 counts,
-                may_include_expired: shares.has_flags && counts.counted > counts.live,
+                may_include_expired: shares.is_time_lagging
+                    || (shares.has_flags && counts.counted > counts.live),
                 may_use_former_report_age: manifest.allows_former_report_age,
                 member_count: version.consortium.counted_member_count as u16,
                 min_responders,
@@ -276,6 +278,7 @@ mod tests {
                 synced: Default::default(),
                 shares: PerIdentifier::new(),
                 has_flags: true,
+                is_time_lagging: false,
             };
             opening.add_shares(
                 AggregatorAddress {

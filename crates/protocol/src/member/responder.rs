@@ -1,12 +1,12 @@
 //! The responder: answers a batch for its own member, and for the absent members that it holds for.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use nilhaven_crypto::Token;
 use nilhaven_crypto::sharing::{Contribution, Nonce, SumKey};
 use nilhaven_manifest::{MemberSecrets, NodeId};
 use nilhaven_standby::{HolderKind, Holdings};
+use nilhaven_time::LevelTime;
 use rand::rngs::StdRng;
 
 use super::node::{Context, MemberEvent};
@@ -32,14 +32,8 @@ pub trait LevelSource: Send {
 
     /// Returns the time whose levels answer a batch with the timestamp `batch_unix_ms`. It differs only
     /// if the member's own time contradicts the committee's clock.
-    fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
-        batch_unix_ms
-    }
-
-    /// Returns the range of [`Self::resolve_time`] over all times that the present may have.
-    fn resolve_time_range(&self, batch_unix_ms: u64) -> RangeInclusive<u64> {
-        let unix_ms = self.resolve_time(batch_unix_ms);
-        unix_ms..=unix_ms
+    fn resolve_time(&self, batch_unix_ms: u64) -> LevelTime {
+        LevelTime::from_exact_time(batch_unix_ms)
     }
 
     /// Writes the level of each of `tokens` at `unix_ms` to `levels`. Returns false if they may be out of date.
@@ -180,8 +174,7 @@ impl Responder {
         let mut opened = OpenedBatch {
             batch,
             secrets,
-            unix_ms: self.levels.resolve_time(batch.unix_ms),
-            possible_times_ms: self.levels.resolve_time_range(batch.unix_ms),
+            time: self.levels.resolve_time(batch.unix_ms),
             digest: batch.compute_digest(&version.consortium.hash),
             sum_keys: secrets.sealing_key.derive_sum_keys(&batch.labels, &tokens),
             tokens,
@@ -192,7 +185,7 @@ impl Responder {
             let mut levels = vec![0; opened.tokens.len()];
             if !self
                 .levels
-                .look_up_levels(opened.unix_ms, &opened.tokens, &mut levels)
+                .look_up_levels(opened.time.unix_ms, &opened.tokens, &mut levels)
             {
                 return Err(DeclineCause::StaleStore);
             }
@@ -229,9 +222,7 @@ struct OpenedBatch<'a> {
     batch: &'a Batch,
     secrets: &'a MemberSecrets,
     /// The result of [`LevelSource::resolve_time`].
-    unix_ms: u64,
-    /// The result of [`LevelSource::resolve_time_range`].
-    possible_times_ms: RangeInclusive<u64>,
+    time: LevelTime,
     /// Computed locally: the words of two token lists under one digest would reveal levels.
     digest: [u8; 32],
     tokens: Vec<Token>,
@@ -245,7 +236,11 @@ impl OpenedBatch<'_> {
         self.secrets
             .seeds
             .mask_contributions(&digest, nonce, &self.batch.labels, &mut values);
-        MaskedValues { nonce, values }
+        MaskedValues {
+            nonce,
+            values,
+            is_time_lagging: self.time.is_lagging,
+        }
     }
 
     fn answer_for_owner(
@@ -264,11 +259,15 @@ impl OpenedBatch<'_> {
             return StandbyReply::UnknownVersion;
         };
         // Any day could be the wrong one, so the coordinator must use another holder or omit the owner.
-        if !version.selects_one_day(&self.possible_times_ms) {
+        if !version.selects_one_day(&self.time.get_cover_times(self.batch.lagging_unix_ms)) {
             return StandbyReply::UnknownVersion;
         }
-        let encoded =
-            version.encode_answer(&self.digest, self.unix_ms, &self.tokens, &self.sum_keys);
+        let encoded = version.encode_answer(
+            &self.digest,
+            self.time.unix_ms,
+            &self.tokens,
+            &self.sum_keys,
+        );
         match request.part {
             Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.bytes).into()),
             Part::Words => StandbyReply::Words(Words {

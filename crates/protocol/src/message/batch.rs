@@ -23,6 +23,8 @@ pub struct Batch {
     pub manifest_version: u32,
     /// The committee's clock when the batch was made.
     pub unix_ms: u64,
+    /// The members' time, if it lags after a power cut. A holder on another day refuses, so it is not in the digest.
+    pub lagging_unix_ms: Option<u64>,
     /// Strictly ascending, which shuffles the tokens and gives no two of them the same mask.
     #[serde(with = "packed")]
     pub labels: Vec<Label>,
@@ -127,6 +129,8 @@ pub struct MaskedValues {
     /// The values.
     #[serde(with = "packed::contributions")]
     pub values: Vec<Contribution>,
+    /// Whether the sender's time lags, so that expired reports may count. No report affects it.
+    pub is_time_lagging: bool,
 }
 
 /// A holder's encoding of its lookups for a batch.

@@ -297,6 +297,8 @@ pub struct QueryShares {
     pub shares: PerIdentifier<Contribution>,
     /// False for a value that an earlier release stored. Its flags open to 0, and it may be unauthenticated.
     pub has_flags: bool,
+    /// See [`crate::value::Scoring::is_time_lagging`].
+    pub is_time_lagging: bool,
     /// The acceptor's position after its vote.
     pub synced: RunPosition,
 }

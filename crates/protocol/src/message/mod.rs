@@ -19,7 +19,7 @@ pub use peer_link::*;
 pub use sibling_link::*;
 
 /// The ALPN name of the wire format. Nodes with different names refuse each other.
-pub const WIRE_PROTOCOL: &str = "nilhaven-query/6";
+pub const WIRE_PROTOCOL: &str = "nilhaven-query/7";
 
 /// The longest message to or from a member node, other than a manifest. Decoding can take 50 times a
 /// message's size.

@@ -49,11 +49,11 @@ fn decode_on_permitted_link(frame: &[u8]) -> Result<Message, MessageError> {
 /// Before one, `UPDATE_FIXTURES=1 cargo test -p nilhaven-protocol --test wire` rewrites the fixture.
 #[test]
 fn every_message_has_its_pinned_bytes() {
-    assert_eq!(WIRE_PROTOCOL, "nilhaven-query/6");
+    assert_eq!(WIRE_PROTOCOL, "nilhaven-query/7");
     let messages = list_messages();
     let encode_line = |message: &Message| hex::encode(message.encode()) + "\n";
     let lines: String = messages.iter().map(encode_line).collect();
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v6-frames.hex");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v7-frames.hex");
     if std::env::var_os("UPDATE_FIXTURES").is_some() {
         std::fs::write(path, &lines).unwrap();
     }

@@ -86,6 +86,7 @@ pub fn create_batch() -> Batch {
         unix_ms: NOW.unix_ms,
         labels: vec![Label([0x55; 16]), Label([0x56; 16])],
         sealed_tokens: vec![SealedToken([0x33; 16]), SealedToken([0x34; 16])],
+        lagging_unix_ms: Some(1_799_999_000_000),
         flag_key_versions: vec![(MemberId(4), 2)],
     }
 }
@@ -127,6 +128,7 @@ pub fn create_accept() -> Accept {
             nonce: Nonce([0x79; 8]),
         }],
         format: SumFormat::WithFlags,
+        is_time_lagging: false,
     };
     let entry = Entry {
         key: KEY,
@@ -191,6 +193,7 @@ pub fn wrap_reply(reply: RecoveryReply) -> AcceptorMessage {
 
 fn list_member_messages() -> Vec<MemberMessage> {
     let masked_values = MaskedValues {
+        is_time_lagging: true,
         nonce: Nonce([0x77; 8]),
         values: [1, 3].map(create_contribution).into(),
     };
@@ -366,6 +369,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         proposed_at_ms: 700,
         shares: smallvec![create_contribution(5)],
         has_flags: true,
+        is_time_lagging: false,
         synced: SYNCED,
     };
     let mut messages = vec![

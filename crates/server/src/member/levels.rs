@@ -74,12 +74,8 @@ impl LevelSource for StoredLevels {
         true
     }
 
-    fn resolve_time(&self, batch_unix_ms: u64) -> u64 {
-        self.store.resolve_time(batch_unix_ms)
-    }
-
-    fn resolve_time_range(&self, batch_unix_ms: u64) -> std::ops::RangeInclusive<u64> {
-        self.store.resolve_time_range(batch_unix_ms)
+    fn resolve_time(&self, batch_unix_ms: u64) -> nilhaven_time::LevelTime {
+        self.store.get_time().resolve_batch_time(batch_unix_ms)
     }
 
     fn look_up_levels(&self, unix_ms: u64, tokens: &[Token], levels: &mut [u8]) -> bool {

@@ -16,7 +16,6 @@ mod import_budget;
 mod levels;
 mod log_record_file;
 mod node;
-mod observed_time;
 mod query;
 mod query_log;
 mod query_queue;

@@ -66,7 +66,7 @@ impl StoreTasks {
     }
 
     pub fn is_day_known(&self) -> bool {
-        self.store.get_unix_day().is_some()
+        self.store.get_time().has_level_day()
     }
 
     pub fn count_level_changes(&self) -> usize {
@@ -81,7 +81,7 @@ impl StoreTasks {
         let store = self.store.clone();
         match request {
             StoreRequest::ReadChanges { limit } => self.spawn_task(async move {
-                if store.get_unix_day().is_none() {
+                if !store.get_time().has_level_day() {
                     return StoreReply::UnknownDay;
                 }
                 let changes = match store.read_changes(limit).await {

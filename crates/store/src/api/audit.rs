@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use nilhaven_api::{
     Approval, ApprovalOutcome, AuditAction, AuditEvent, AuditPage, AuditPosition, AuditQuery,
-    TimeRange,
 };
 
 use crate::api::store::Store;
@@ -73,20 +72,13 @@ impl Store {
             request_id: NEXT_REQUEST_ID.fetch_add(1, Ordering::Relaxed),
             // If the disks of a store that is behind differ, the write's own error gives the remedy.
             precedes_write: precedes_write(event.action) && !is_behind,
-            unix_time_ms: self.find_latest_time_in_doubt(),
+            // A command has the earliest possible time. `i64::MAX` is no timestamp, and shows as none.
+            unix_time_ms: (self.inner.node.read_time().doubt).map(|times| times.latest_ms),
             record,
         };
         let operation = Operation::AuditRequest(Box::new(request));
         (self.commit_unqueued(operation, HistoryRequirement::Any)).await?;
         Ok(())
-    }
-
-    /// Returns the latest possible time while the time is in doubt, since a command then has the earliest.
-    /// If there is no latest one, the result is no valid timestamp, and the entry shows no time.
-    fn find_latest_time_in_doubt(&self) -> Option<i64> {
-        let times = self.get_time_range();
-        (times != TimeRange::UNKNOWN && times.earliest_ms < times.latest_ms)
-            .then_some(times.latest_ms)
     }
 
     /// Fails if other disks may replace the entry of `event`, unless a restore or an outage of the aggregators needs its action.
@@ -156,11 +148,8 @@ impl Store {
             false => HistoryRequirement::Any,
         };
         let expires_at_ms = approval.grant.expires_at.as_millisecond();
-        let now_ms = (self.find_latest_time_in_doubt()).or(self.inner.node.get_unix_time_ms());
-        let is_withdrawal = match now_ms {
-            Some(now_ms) => expires_at_ms <= now_ms,
-            None => self.get_time_range().has_reached(expires_at_ms) != Some(false),
-        };
+        let times = self.inner.node.read_time().get_credential_times();
+        let is_withdrawal = times.has_reached(expires_at_ms) != Some(false);
         match (self.commit_unqueued(Operation::ChangeApproval(approval), requirement)).await? {
             _ if is_withdrawal && !is_current => Err(StoreError::ProvisionalWithdrawal),
             Outcome::Approval(outcome) => Ok(outcome),

@@ -153,12 +153,17 @@ impl Store {
         {
             return Err(StoreError::UnknownLevels);
         }
-        let unix_time_ms = self.inner.node.expiry_check.get_unix_ms() as i64;
+        let reading = self.get_time();
+        let unix_time_ms = (reading.expiry_ms).unwrap_or(reading.get_possible_times().earliest_ms);
         let read = move || current.state.read_changes(limit, unix_time_ms);
         let changes = self.inner.runtime.spawn_blocking(read).await;
-        Ok(changes
+        let mut changes = changes
             .map_err(|_| Unavailability::Stopped)?
-            .ok_or(Unavailability::StorageFailure)?)
+            .ok_or(Unavailability::StorageFailure)?;
+        if reading.must_pin_day() {
+            changes.unix_days = *changes.unix_days.start()..=*changes.unix_days.start();
+        }
+        Ok(changes)
     }
 
     /// Makes acknowledgements of saves and retractions wait for the leader's `gate`.

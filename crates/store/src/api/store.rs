@@ -24,7 +24,7 @@ use crate::engine::directory::DataDirectory;
 use crate::replication::api_tokens::cache::TokenCache;
 use crate::replication::expiry_check::ExpiryCheck;
 use crate::replication::fence::write_known_tags;
-use crate::replication::host::{RelayCheck, UnixClock};
+use crate::replication::host::RelayCheck;
 use crate::replication::lease::{Lease, read_current_state};
 use crate::replication::network::links::{Links, Router, Transport};
 use crate::replication::node::Node;
@@ -175,7 +175,7 @@ impl Store {
             expiry_check: ExpiryCheck::default(),
             clock_source: RwLock::default(),
             trace_source: Default::default(),
-            unix_clock: RwLock::new(Arc::new(|| None)),
+            time_source: RwLock::new(Arc::new(Default::default)),
             replica: RwLock::default(),
             controls,
         });
@@ -362,7 +362,7 @@ impl Store {
     }
 
     /// Sets `levels[i]` to the member's level, 0 to 4, for `tokens[i]` at `unix_ms`, a result of
-    /// [`Store::resolve_time`]. It never waits for I/O.
+    /// [`nilhaven_time::TimeReading::resolve_batch_time`]. It never waits for I/O.
     ///
     /// The levels reflect every write acknowledged at least [`crate::LEASE_DURATION`] ago.
     ///
@@ -461,11 +461,6 @@ impl Store {
     /// Returns the faults of the links to the siblings since the previous call.
     pub fn take_link_faults(&self) -> nilhaven_transport::LinkFaults {
         self.get_endpoint().take_link_faults()
-    }
-
-    /// Sets the clock that decides expiry and decay. Until then the time is unknown, and both stop.
-    pub fn set_unix_clock(&self, clock: UnixClock) {
-        *self.inner.node.unix_clock.write() = clock;
     }
 
     /// Hands over leadership and stops the node. It blocks until the node's thread has ended.

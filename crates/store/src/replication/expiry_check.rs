@@ -1,10 +1,9 @@
 //! Each node's check that expiry and decay are at the time of the store's clock.
 
-use std::ops::RangeInclusive;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use nilhaven_scoring::ScorerSettings;
+use nilhaven_time::{TimeRange, TimeReading};
 use parking_lot::{Mutex, RwLock};
 
 use crate::replication::node::Node;
@@ -13,7 +12,7 @@ use crate::state::schema::Progress;
 use crate::types::clock::get_boot_time_ms;
 
 /// How long after its expiry time a report may still count on a node that answers lookups.
-const MAX_EXPIRY_LAG_MS: i64 = 5_000;
+pub(crate) const MAX_EXPIRY_LAG_MS: i64 = 5_000;
 
 /// The same limit for a node that is to begin answering.
 pub(crate) const MAX_INITIAL_EXPIRY_LAG_MS: i64 = 1_500;
@@ -22,39 +21,24 @@ pub(crate) const MAX_INITIAL_EXPIRY_LAG_MS: i64 = 1_500;
 /// start, in which the time is unknown.
 const DISCARD_DELAY_MS: u64 = 5_000;
 
-/// Returns the Unix times in milliseconds that the present may have, or `None` if the store's
-/// clock is beyond doubt.
-pub type TimeRangeSource = Arc<dyn Fn() -> Option<RangeInclusive<i64>> + Send + Sync>;
-
 /// Whether the states and levels of a node's reports are right at every time that the present may have.
 #[derive(Default)]
 pub(crate) struct ExpiryCheck {
-    pub time_range_source: RwLock<Option<TimeRangeSource>>,
-    /// How far the leader's clock may be behind this node's, although both are right.
-    pub leader_offset_ms: AtomicU64,
     /// The argument of [`crate::Store::require_report_age`].
     pub required_age_days: RwLock<Option<Option<u32>>>,
     /// Serializes the checks, so that none overwrites a result for a later requirement.
     update_lock: Mutex<()>,
     /// The boot time since which the check has failed, or 0.
     failing_since_ms: AtomicU64,
-    /// The store's Unix time, or else the earliest possible one, minus the boot time. 0 before the first check.
-    time_offset_ms: AtomicI64,
-    /// The earliest and the latest possible Unix time, minus the boot time. `None` before the first reading.
-    pub possible_offsets_ms: RwLock<Option<[i64; 2]>>,
-    /// The same for the argument of [`crate::Store::set_provisional_time_range`].
-    pub provisional_offsets_ms: RwLock<Option<[i64; 2]>>,
+    /// The last reading of the time source, and its boot time.
+    last_reading: RwLock<(TimeReading, u64)>,
 }
 
 impl ExpiryCheck {
-    pub(crate) fn read_time_range(&self) -> Option<RangeInclusive<i64>> {
-        let source = self.time_range_source.read().clone();
-        source.and_then(|read| read())
-    }
-
-    /// Returns the store's time, or else the earliest possible one, without a lock.
-    pub(crate) fn get_unix_ms(&self) -> u64 {
-        get_boot_time_ms().saturating_add_signed(self.time_offset_ms.load(Ordering::Relaxed))
+    /// Returns the last reading of the time source, advanced to the present. It does not call the source.
+    pub(crate) fn get_time(&self) -> TimeReading {
+        let (reading, read_at_ms) = *self.last_reading.read();
+        reading.advance_by(get_boot_time_ms().saturating_sub(read_at_ms))
     }
 
     pub(crate) fn has_required_age(&self, progress: &Progress) -> bool {
@@ -79,41 +63,37 @@ impl ExpiryCheck {
     }
 }
 
-/// Returns the readings of the [`TimeRangeSource`] and the store's clock, and caches them for lookups.
-pub(crate) fn refresh_time(node: &Node) -> (Option<RangeInclusive<i64>>, Option<i64>) {
-    let check = &node.expiry_check;
-    let (time_range, time_ms) = (check.read_time_range(), node.get_unix_time_ms());
-    let bounds_ms = (time_range.as_ref()).map(|range| [*range.start(), *range.end()]);
-    if let Some(bounds_ms) = bounds_ms.or(time_ms.map(|time_ms| [time_ms; 2])) {
-        let boot_time_ms = get_boot_time_ms();
-        let compute_offset = |unix_ms: i64| unix_ms.saturating_sub_unsigned(boot_time_ms);
-        let offset_ms = compute_offset(time_ms.unwrap_or(bounds_ms[0]));
-        check.time_offset_ms.store(offset_ms, Ordering::Relaxed);
-        *check.possible_offsets_ms.write() = Some(bounds_ms.map(compute_offset));
-    }
-    (time_range, time_ms)
+/// Reads the time source, and caches the result for lookups.
+pub(crate) fn refresh_time(node: &Node) -> TimeReading {
+    let reading = node.read_time();
+    *node.expiry_check.last_reading.write() = (reading, get_boot_time_ms());
+    reading
 }
 
 /// Updates the node's [`ExpiryCheck`]. It runs before each lease, because a lookup cannot read the clock.
 pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
     let check = &node.expiry_check;
-    let (time_range, time_ms) = refresh_time(node);
+    let reading = refresh_time(node);
     let mut lag_ms = match node.is_ready() {
         true => MAX_EXPIRY_LAG_MS,
         false => MAX_INITIAL_EXPIRY_LAG_MS,
     };
     if !replica.raft.is_leader() {
-        lag_ms += check.leader_offset_ms.load(Ordering::Relaxed) as i64;
+        // The leader expires reports by its own clock.
+        lag_ms += reading.sibling_offset_ms as i64;
     }
     let _guard = check.update_lock.lock();
-    let is_certain = replica
-        .storage
-        .machine
-        .inspect_progress(|progress| match time_range {
-            _ if !check.has_required_age(progress) => false,
-            Some(time_range) => is_valid_throughout(progress, time_range, lag_ms),
-            None => time_ms.is_none_or(|time_ms| is_valid_at(progress, time_ms, lag_ms)),
-        });
+    let is_certain =
+        replica
+            .storage
+            .machine
+            .inspect_progress(|progress| match reading.get_blocking_doubt() {
+                _ if !check.has_required_age(progress) => false,
+                Some(time_range) => is_valid_throughout(progress, time_range, lag_ms),
+                None => reading
+                    .expiry_ms
+                    .is_none_or(|time_ms| is_valid_at(progress, time_ms, lag_ms)),
+            });
     if is_certain == check.is_failing() {
         let since_ms = if is_certain { 0 } else { get_boot_time_ms() };
         check.failing_since_ms.store(since_ms, Ordering::Release);
@@ -134,8 +114,9 @@ pub(crate) fn is_valid_at(progress: &Progress, time_ms: i64, lag_ms: i64) -> boo
         && !(has_decay(progress) && is_day_outdated)
 }
 
-fn is_valid_throughout(progress: &Progress, time_range: RangeInclusive<i64>, lag_ms: i64) -> bool {
-    let (earliest_ms, latest_ms) = (*time_range.start(), time_range.end() - lag_ms);
+/// Returns whether the state gives the levels of each of `times`, with the same allowance.
+pub(crate) fn is_valid_throughout(progress: &Progress, times: TimeRange, lag_ms: i64) -> bool {
+    let (earliest_ms, latest_ms) = (times.earliest_ms, times.latest_ms - lag_ms);
     let is_day_uncertain =
         progress.is_day_outdated(earliest_ms) || progress.is_day_outdated(latest_ms);
     progress.has_expired_through(latest_ms)

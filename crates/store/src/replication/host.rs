@@ -6,8 +6,8 @@ use futures::future::BoxFuture;
 
 use crate::types::log_ids::LogPosition;
 
-/// Returns the Unix time in milliseconds, or `None` if it is not known.
-pub type UnixClock = Arc<dyn Fn() -> Option<u64> + Send + Sync>;
+/// Returns what the node knows of the present.
+pub type TimeSource = Arc<dyn Fn() -> nilhaven_time::TimeReading + Send + Sync>;
 
 /// Decides, on the leader, when the reports or retractions at a log position may be acknowledged.
 /// The second argument is whether they are part of a bulk import. `false` means that another leader must decide.

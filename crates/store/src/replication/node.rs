@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::engine::directory::DataDirectory;
 use crate::replication::api_tokens::cache::TokenCache;
 use crate::replication::expiry_check::ExpiryCheck;
-use crate::replication::host::{UnixClock, WriteGate};
+use crate::replication::host::{TimeSource, WriteGate};
 use crate::replication::lease::Lease;
 use crate::replication::network::links::Links;
 use crate::replication::recovery::control::Control;
@@ -58,7 +58,7 @@ pub(crate) struct Node {
     pub timeout_extension: TimeoutExtension,
     /// See [`StoreStatus::storage_error`].
     pub storage_error: RwLock<Option<String>>,
-    pub unix_clock: RwLock<UnixClock>,
+    pub time_source: RwLock<TimeSource>,
     pub clock_source: RwLock<Option<crate::replication::host::ClockSource>>,
     pub trace_source: RwLock<Option<crate::replication::host::TraceSource>>,
     /// `None` while storage is closed or frozen.
@@ -84,8 +84,13 @@ impl Node {
         Duration::from_millis(self.options.request_timeout_ms)
     }
 
+    pub(crate) fn read_time(&self) -> nilhaven_time::TimeReading {
+        self.time_source.read()()
+    }
+
+    /// Returns the time by which reports expire. It may lag, so it must not start a period.
     pub(crate) fn get_unix_time_ms(&self) -> Option<i64> {
-        self.unix_clock.read()()?.try_into().ok()
+        self.read_time().expiry_ms
     }
 
     pub(crate) fn has_relay_majority(&self) -> bool {

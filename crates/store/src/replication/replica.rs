@@ -379,10 +379,14 @@ impl Replica {
     }
 
     pub(crate) fn create_command(&self, node: &Node, operations: Arc<Vec<Operation>>) -> Command {
+        // A history that is dated too early would not look for the reports of the disputes just before it.
+        let reading = node.read_time();
+        let is_undated = reading.doubt.is_some()
+            && (operations.iter()).any(|operation| matches!(operation, Operation::StartHistory));
         Command {
             is_unloaded: false,
             rules_version: RULES_VERSION,
-            unix_time_ms: node.get_unix_time_ms(),
+            unix_time_ms: reading.expiry_ms.filter(|_| !is_undated),
             operations,
         }
     }

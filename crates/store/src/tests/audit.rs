@@ -302,10 +302,8 @@ async fn entry_is_not_backdated_while_the_time_is_in_doubt() {
     const LAGGING_MS: i64 = NOW_MS - 7_200_000;
     let group = Group::start(1).await;
     let store = group.get_store(0);
-    super::clock_errors::set_time(store, LAGGING_MS);
     for (latest_ms, expected_minute) in [(NOW_MS, Some(NOW_MS / 60_000)), (i64::MAX, None)] {
-        store.set_time_range_source(Arc::new(move || Some(LAGGING_MS..=latest_ms)));
-        store.refresh_time();
+        super::clock_errors::set_time_in_doubt(store, Some(LAGGING_MS), LAGGING_MS..=latest_ms);
         record_event(store, AuditAction::Read).await.unwrap();
         let time = list_entries(store).await.pop().unwrap().time;
         assert_eq!(time.map(|time| time.as_second() / 60), expected_minute);

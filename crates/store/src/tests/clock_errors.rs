@@ -1,20 +1,31 @@
 //! The correction of a state that a leader wrote under a wrong clock.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{BUCKET_COUNT, MaxReportAge, ReportState, Store};
+use nilhaven_time::{TimeRange, TimeReading};
 
 use super::harness::{
     Group, apply, create_report, create_reports, look_up, look_up_level, save_with_retries,
-    simulated_test, wait_for_lookup, wait_until,
+    set_clock, simulated_test, wait_for_lookup, wait_until,
 };
 
 pub const DAY_MS: i64 = 86_400_000;
 
 pub fn set_time(store: &Store, time_ms: i64) {
-    store.set_unix_clock(Arc::new(move || Some(time_ms as u64)));
+    store.set_time_source(Arc::new(move || TimeReading::from_exact_time(time_ms)));
+}
+
+/// Makes reports expire by `expiry_ms`, while the present may have any of `times_ms`.
+pub fn set_time_in_doubt(store: &Store, expiry_ms: Option<i64>, times_ms: RangeInclusive<i64>) {
+    store.set_time_source(Arc::new(move || TimeReading {
+        expiry_ms,
+        doubt: Some(TimeRange::between(*times_ms.start(), *times_ms.end())),
+        ..TimeReading::default()
+    }));
 }
 
 #[apply(simulated_test)]
@@ -115,9 +126,11 @@ async fn levels_and_shards_are_withheld_only_while_a_doubt_about_the_time_affect
     reports[1].content.expires_at_ms = Some(15 * DAY_MS);
     save_with_retries(store, reports).await;
     let set_day_range = |first_day: i64, last_day: i64| {
-        store.set_time_range_source(Arc::new(move || {
-            Some(first_day * DAY_MS..=last_day * DAY_MS)
-        }));
+        set_time_in_doubt(
+            store,
+            Some(10 * DAY_MS),
+            first_day * DAY_MS..=last_day * DAY_MS,
+        );
     };
     for (first_day, last_day) in [(4, 10), (10, 16)] {
         let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
@@ -152,10 +165,10 @@ async fn day_is_unknown_while_the_possible_times_span_a_midnight() {
         (3 * DAY_MS..=3 * DAY_MS, Some(3)),
         (DAY_MS..=i64::MAX, None),
     ] {
-        store.set_time_range_source(Arc::new(move || Some(range_ms.clone())));
+        set_time_in_doubt(store, None, range_ms);
         wait_until("the range applies", || {
             store.refresh_time();
-            store.get_unix_day() == expected
+            store.get_time().get_unix_day() == expected
         })
         .await;
     }
@@ -220,7 +233,10 @@ async fn follower_answers_while_only_an_agreeing_clock_of_the_leader_is_behind()
     save_with_retries(follower, vec![report]).await;
     set_time(follower, 9 * DAY_MS + 10_000);
     wait_until("expiry is overdue", || follower.is_expiry_uncertain()).await;
-    follower.set_leader_clock_offset(10_001);
+    follower.set_time_source(Arc::new(|| TimeReading {
+        sibling_offset_ms: 10_001,
+        ..TimeReading::from_exact_time(9 * DAY_MS + 10_000)
+    }));
     wait_until("the follower answers", || {
         look_up_level(follower, 1) == Some(1)
     })
@@ -240,10 +256,10 @@ async fn shards_are_discarded_while_the_leader_never_catches_up_with_its_clock()
 
     // Each reading is a day later, so each command leaves another due, as a mass expiry does.
     let day = AtomicU64::new(2);
-    store.set_unix_clock(Arc::new(move || {
-        Some(day.fetch_add(1, Ordering::Relaxed) * DAY_MS as u64)
+    store.set_time_source(Arc::new(move || TimeReading {
+        doubt: Some(TimeRange::between(0, 2 * DAY_MS)),
+        ..TimeReading::from_exact_time(day.fetch_add(1, Ordering::Relaxed) as i64 * DAY_MS)
     }));
-    store.set_time_range_source(Arc::new(|| Some(0..=2 * DAY_MS)));
     let wait_for_discard = async {
         while store.read_changes(0).await.unwrap().shards != [(0..BUCKET_COUNT, None)] {
             tokio::time::sleep(std::time::Duration::from_millis(20)).await;
@@ -323,13 +339,13 @@ async fn shards_are_discarded_without_delay_only_for_a_large_overdue_backlog() {
 async fn record_is_marked_as_expired_only_if_it_is_overdue_at_every_possible_time() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
-    store.set_unix_clock(Arc::new(|| None));
+    set_clock(store, Arc::new(|| None));
     let mut reports = create_reports(0..3);
     for (day, report) in [1, 3, 5].into_iter().zip(&mut reports) {
         report.content.expires_at_ms = Some(day * DAY_MS);
     }
     save_with_retries(store, reports).await;
-    store.set_time_range_source(Arc::new(|| Some(2 * DAY_MS..=4 * DAY_MS)));
+    set_time_in_doubt(store, None, 2 * DAY_MS..=4 * DAY_MS);
     let mut records = store.export_reports(None, 3).await.unwrap();
     store.mark_overdue_records(&mut records).await;
     let states = Vec::from_iter(records.iter().map(|record| record.state));
@@ -351,15 +367,57 @@ async fn expiry_backlog_ends_when_a_corrected_clock_leaves_no_report_due() {
     reports[1].content.expires_at_ms = None;
     save_with_retries(store, reports).await;
     // The clock is 4 s ahead until the first command has expired the report of token 0.
-    store.set_unix_clock(Arc::new({
-        let store = store.clone();
-        move || match look_up(&store, 0) {
-            Some(Some(_)) => Some(DAY_MS as u64 + 4_000),
-            _ => Some(DAY_MS as u64 - 1),
-        }
-    }));
+    set_clock(
+        store,
+        Arc::new({
+            let store = store.clone();
+            move || match look_up(&store, 0) {
+                Some(Some(_)) => Some(DAY_MS as u64 + 4_000),
+                _ => Some(DAY_MS as u64 - 1),
+            }
+        }),
+    );
     group.wait_for_level(0, 0).await;
     // This drops the clock's clone of the store.
     set_time(store, DAY_MS - 1);
     assert_eq!(wait_for_lookup(store, 1).await, 1);
+}
+
+#[apply(simulated_test)]
+async fn report_keeps_counting_live_and_covered_while_the_time_lags_by_up_to_a_day() {
+    const LAGGING_MS: i64 = 11 * DAY_MS - 600_000;
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    super::coming_days::start_look_ahead(store, LAGGING_MS - 60_000).await;
+    set_time(store, LAGGING_MS);
+    let mut report = create_report("case-1", &[1]);
+    report.content.expires_at_ms = Some(11 * DAY_MS);
+    save_with_retries(store, vec![report]).await;
+    let set_lag =
+        |lag_ms| set_time_in_doubt(store, Some(LAGGING_MS), LAGGING_MS..=LAGGING_MS + lag_ms);
+    let wait_for_lookups = || {
+        wait_until("the store answers by the lagging time", || {
+            store.get_time().is_lagging() && look_up_level(store, 1) == Some(1)
+        })
+    };
+    set_lag(60_000);
+    wait_for_lookups().await;
+    assert!(!store.may_count_expired_reports());
+    super::coming_days::build_shard(store, 10).await;
+    assert!(store.read_changes(0).await.unwrap().unix_days.contains(&11));
+
+    set_lag(DAY_MS + 1);
+    wait_until("lookups fail", || look_up_level(store, 1).is_none()).await;
+    set_lag(DAY_MS);
+    wait_for_lookups().await;
+    assert!(store.is_ready() && store.may_count_expired_reports());
+    // Whatever their own time, holders can select no other day.
+    assert_eq!(store.read_changes(0).await.unwrap().unix_days, 10..=10);
+    let mut records = store.export_reports(None, 1).await.unwrap();
+    let marking = store.mark_overdue_records(&mut records);
+    assert!(futures::FutureExt::now_or_never(marking).is_some());
+    assert_eq!(records[0].state, ReportState::Live);
+
+    set_time(store, LAGGING_MS + DAY_MS);
+    group.wait_for_level(1, 0).await;
 }

@@ -7,14 +7,14 @@ use futures::FutureExt;
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{BUCKET_COUNT, Store, StoreError};
 
-use super::clock_errors::{DAY_MS, set_time};
+use super::clock_errors::{DAY_MS, set_time, set_time_in_doubt};
 use super::harness::{
     Group, apply, create_report, create_reports, create_token, look_up, look_up_level_at,
-    save_with_retries, simulated_test, wait_until,
+    save_with_retries, set_clock, simulated_test, wait_until,
 };
 
 /// Sets the time, and waits until the leader schedules reports.
-async fn start_look_ahead(store: &Store, time_ms: i64) {
+pub async fn start_look_ahead(store: &Store, time_ms: i64) {
     set_time(store, time_ms);
     let mut probe = create_report("probe", &[u64::MAX]);
     probe.content.expires_at_ms = Some(time_ms + 1);
@@ -27,7 +27,7 @@ async fn start_look_ahead(store: &Store, time_ms: i64) {
 }
 
 /// Commits one shard, and returns its levels of tokens 0 to 2 on the four days from `first_day`.
-async fn build_shard(store: &Store, first_day: u32) -> [[u8; 4]; 3] {
+pub async fn build_shard(store: &Store, first_day: u32) -> [[u8; 4]; 3] {
     let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
     let table: HashMap<_, _> = scan.read_levels().unwrap().into_iter().collect();
     assert!(store.commit_shard(&scan, vec![7]).await.unwrap());
@@ -123,7 +123,7 @@ async fn shard_of_an_earlier_day_is_outdated_once_a_rotation_should_have_replace
     let count_outdated_shards = async |time_ms| {
         set_time(store, time_ms);
         wait_until("the store has its time", || {
-            store.resolve_time(0) as i64 >= time_ms
+            store.get_time().expiry_ms >= Some(time_ms)
         })
         .await;
         // Any command logs the new day.
@@ -146,17 +146,17 @@ async fn shard_of_an_earlier_day_is_outdated_once_a_rotation_should_have_replace
 async fn batch_selects_the_time_only_while_the_store_agrees() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
-    let resolve_day = |day: i64| store.resolve_time((day * DAY_MS) as u64) as i64 / DAY_MS;
+    let resolve_time = |batch_unix_ms| store.get_time().resolve_batch_time(batch_unix_ms).unix_ms;
+    let resolve_day = |day: i64| resolve_time((day * DAY_MS) as u64) as i64 / DAY_MS;
     set_time(store, 10 * DAY_MS);
     wait_until("the store has its time", || resolve_day(40) == 10).await;
     assert_eq!([9, 11].map(resolve_day), [10; 2]);
     let batch_unix_ms = 10 * DAY_MS as u64 - 1;
-    assert_eq!(store.resolve_time(batch_unix_ms), batch_unix_ms);
-    store.set_time_range_source(Arc::new(|| Some(8 * DAY_MS..=10 * DAY_MS)));
+    assert_eq!(resolve_time(batch_unix_ms), batch_unix_ms);
     // Wall clocks that step back cause such a doubt, and must revive no report.
-    set_time(store, 9 * DAY_MS);
+    set_time_in_doubt(store, Some(9 * DAY_MS), 8 * DAY_MS..=10 * DAY_MS);
     wait_until("the store's time applies", || resolve_day(8) == 9).await;
-    store.set_unix_clock(Arc::new(|| None));
+    set_time_in_doubt(store, None, 8 * DAY_MS..=10 * DAY_MS);
     wait_until("the earliest time applies", || resolve_day(10) == 8).await;
 }
 
@@ -182,21 +182,25 @@ async fn observe_backlog(
     // The leader reads the clock between its expiry commands.
     let (sender, observations) = std::sync::mpsc::channel();
     let unix_ms = (expires_at_ms + delay_ms) as u64;
-    store.set_unix_clock(Arc::new({
-        let store = store.clone();
-        move || {
-            // By their IDs, the reports of tokens 0 and 999 expire first and last.
-            let is_indexed = |number| look_up(&store, number).map(|features| features.is_some());
-            let has_started = is_indexed(0) == Some(false);
-            let level = look_up_level_at(&store, 999, unix_ms);
-            let read = store.read_changes(0).now_or_never();
-            let is_published = !matches!(read, Some(Err(StoreError::UnknownLevels)));
-            if has_started && is_indexed(999) == Some(true) {
-                let _ = sender.send((level, is_published));
+    set_clock(
+        store,
+        Arc::new({
+            let store = store.clone();
+            move || {
+                // By their IDs, the reports of tokens 0 and 999 expire first and last.
+                let is_indexed =
+                    |number| look_up(&store, number).map(|features| features.is_some());
+                let has_started = is_indexed(0) == Some(false);
+                let level = look_up_level_at(&store, 999, unix_ms);
+                let read = store.read_changes(0).now_or_never();
+                let is_published = !matches!(read, Some(Err(StoreError::UnknownLevels)));
+                if has_started && is_indexed(999) == Some(true) {
+                    let _ = sender.send((level, is_published));
+                }
+                Some(unix_ms)
             }
-            Some(unix_ms)
-        }
-    }));
+        }),
+    );
     group.wait_for_level(999, 0).await;
     // This drops the clock's clone of the store.
     set_time(store, unix_ms as i64);

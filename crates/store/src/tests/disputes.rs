@@ -18,9 +18,7 @@ async fn start_group() -> Group {
     let mut group = Group::new(1);
     group.options.request_timeout_ms = 30_000;
     group.start_all().await;
-    group
-        .get_store(0)
-        .set_unix_clock(Arc::new(|| Some(NOW_MS as u64)));
+    super::clock_errors::set_time(group.get_store(0), NOW_MS);
     group
 }
 

@@ -12,7 +12,7 @@ async fn purge_takes_only_reports_that_are_expired_and_before_the_limit() {
     group.options.request_timeout_ms = 30_000;
     group.start_all().await;
     let store = group.get_store(0);
-    store.set_unix_clock(Arc::new(|| Some(10_499_000)));
+    set_clock(store, Arc::new(|| Some(10_499_000)));
     let mut reports = create_reports(0..10_600);
     for (expires_at_ms, report) in (0..).step_by(1000).zip(&mut reports) {
         report.content.expires_at_ms = Some(expires_at_ms);
@@ -38,13 +38,13 @@ async fn purge_takes_only_reports_that_are_expired_and_before_the_limit() {
     );
 
     // The expiry cursor is at a deleted entry, and must still move in both directions.
-    store.set_unix_clock(Arc::new(|| Some(20_000_000)));
+    set_clock(store, Arc::new(|| Some(20_000_000)));
     wait_until("the rest expire", || {
         store.get_status().live_report_count == 0
     })
     .await;
     store.retract_report("report-10599").await.unwrap();
-    store.set_unix_clock(Arc::new(|| Some(0)));
+    set_clock(store, Arc::new(|| Some(0)));
     wait_until("the rest count again", || {
         store.get_status().live_report_count == 99
     })
@@ -55,7 +55,7 @@ async fn purge_takes_only_reports_that_are_expired_and_before_the_limit() {
 async fn repeated_purge_is_acknowledged_only_with_a_witness_of_its_first_attempt() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
-    store.set_unix_clock(Arc::new(|| Some(10_000)));
+    set_clock(store, Arc::new(|| Some(10_000)));
     let mut reports = create_reports(0..1);
     reports[0].content.expires_at_ms = Some(0);
     save_with_retries(store, reports).await;

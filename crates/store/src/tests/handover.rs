@@ -7,7 +7,8 @@ use std::time::Duration;
 use nilhaven_store::{Role, Store};
 
 use super::harness::{
-    Group, apply, create_report, create_reports, save_with_retries, simulated_test, wait_until,
+    Group, apply, create_report, create_reports, save_with_retries, set_clock, simulated_test,
+    wait_until,
 };
 
 async fn wait_for_leader(group: &Group, node: usize) {
@@ -19,7 +20,7 @@ async fn wait_for_leader(group: &Group, node: usize) {
 async fn leader_without_relays_or_the_time_hands_over_to_the_only_node_with_them() {
     let faults: [fn(&Store); 2] = [
         |store| store.set_relay_check(Arc::new(|| false)),
-        |store| store.set_unix_clock(Arc::new(|| None)),
+        |store| set_clock(store, Arc::new(|| None)),
     ];
     for add_fault in faults {
         let group = Group::start(3).await;
@@ -42,10 +43,13 @@ async fn leader_stays_while_every_node_has_the_same_fault() {
     let read_counts = [(); 3].map(|()| Arc::new(AtomicUsize::new(0)));
     for (node, store) in group.list_running() {
         let read_count = read_counts[node].clone();
-        store.set_unix_clock(Arc::new(move || {
-            read_count.fetch_add(1, Ordering::Relaxed);
-            None
-        }));
+        set_clock(
+            store,
+            Arc::new(move || {
+                read_count.fetch_add(1, Ordering::Relaxed);
+                None
+            }),
+        );
     }
     // Every new leader appends an entry. A follower reads its clock at most five times a second.
     let mut applied_indexes = std::collections::BTreeSet::new();

@@ -11,7 +11,7 @@ use nilhaven_store::{
 
 use super::harness::{
     Group, apply, create_report, create_reports, create_storage_keys, look_up, save_with_retries,
-    simulated_test,
+    set_clock, simulated_test,
 };
 
 #[apply(simulated_test)]
@@ -108,7 +108,10 @@ async fn expiry_follows_the_clock_in_both_directions() {
     let time_ms = Arc::new(AtomicU64::new(NOW_MS));
     for (_, store) in group.list_running() {
         let time_ms = time_ms.clone();
-        store.set_unix_clock(Arc::new(move || Some(time_ms.load(Ordering::Relaxed))));
+        set_clock(
+            store,
+            Arc::new(move || Some(time_ms.load(Ordering::Relaxed))),
+        );
     }
     let create_expiring = |report_id, expires_at_ms: u64| {
         let mut report = create_report(report_id, &[1]);

@@ -313,10 +313,8 @@ impl<M: Machines> GroupOn<M> {
             let mut receiver = witness.subscribe();
             Box::pin(async move { receiver.wait_for(Option::is_some).await.unwrap().unwrap() })
         }));
-        store.set_unix_clock({
-            let read_unix_ms: fn() -> u64 = M::read_unix_ms;
-            Arc::new(move || Some(read_unix_ms()))
-        });
+        let read_unix_ms: fn() -> u64 = M::read_unix_ms;
+        set_clock(&store, Arc::new(move || Some(read_unix_ms())));
         store
     }
 
@@ -434,4 +432,11 @@ impl<M: Machines> GroupOn<M> {
             &self.get_data_directory(node),
         );
     }
+}
+
+pub fn set_clock(store: &Store, read_clock: Arc<dyn Fn() -> Option<u64> + Send + Sync>) {
+    store.set_time_source(Arc::new(move || nilhaven_time::TimeReading {
+        expiry_ms: read_clock().map(|time_ms| time_ms as i64),
+        ..Default::default()
+    }));
 }

@@ -107,6 +107,7 @@ fn encode_accept(batch: &Batch<'_>, responses: &[Vec<u8>]) -> Vec<u8> {
         nonces,
         covers: Vec::new(),
         format: SumFormat::TalliesOnly,
+        is_time_lagging: false,
     };
     let entries = (batch.queries.iter().zip(sums.chunks(IDENTIFIERS_PER_QUERY))).map(
         |(&(key, fingerprint), sums)| Entry {

@@ -404,9 +404,11 @@ impl Checker {
                     identifiers: tallies.iter().map(classify).collect(),
                     counts: *counts,
                     may_use_former_report_age: false,
-                    may_include_expired: counts.counted > counts.live
-                        && (value.basis.scoring.as_ref())
-                            .is_some_and(|scoring| scoring.format == SumFormat::WithFlags),
+                    may_include_expired: (value.basis.scoring.as_ref()).is_some_and(|scoring| {
+                        scoring.is_time_lagging
+                            || (counts.counted > counts.live
+                                && scoring.format == SumFormat::WithFlags)
+                    }),
                     member_count: manifest.list_counted_ids().count() as u16,
                     min_responders,
                 },

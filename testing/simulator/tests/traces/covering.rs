@@ -398,6 +398,7 @@ fn create_scoring() -> Scoring {
         nonces: vec![Nonce::default(); 6],
         covers: Vec::new(),
         format: SumFormat::TalliesOnly,
+        is_time_lagging: false,
     }
 }
 
@@ -508,4 +509,32 @@ fn a_retry_opens_a_version_1_value_with_its_fresh_levels() {
         }],
     );
     assert_eq!(get_sums(run_request(&mut cluster, request)), expected);
+}
+
+#[test]
+fn retry_says_that_a_time_lagged_as_the_first_answer_did() {
+    let mut cluster = start_system(1);
+    let set_lagging = |cluster: &mut Cluster, is_lagging| {
+        cluster.alter_frames(move |frame| {
+            if let Message::Member(MemberMessage::BatchReply {
+                reply: BatchReply::Scores(scores),
+                ..
+            }) = &mut frame.message
+            {
+                scores.is_time_lagging = is_lagging && is_node_of(frame.sender, &[0]);
+            }
+        })
+    };
+    for (serial, is_lagging) in [(1, true), (2, false)] {
+        set_lagging(&mut cluster, is_lagging);
+        let request = Request::new(3, cluster.get_unix_ms(), serial);
+        let outcome = run_request(&mut cluster, request);
+        assert!(
+            matches!(outcome, Outcome::Verdict { may_include_expired, .. } if may_include_expired == is_lagging),
+            "{outcome:?}"
+        );
+        set_lagging(&mut cluster, !is_lagging);
+        assert_eq!(run_request(&mut cluster, request), outcome);
+    }
+    assert_eq!(cluster.check_history(), Ok(()));
 }

@@ -257,7 +257,11 @@ impl<'a> MockHolder<'a> {
             self.secrets
                 .seeds
                 .mask_contributions(&digest, nonce, &batch.labels, &mut values);
-            MaskedValues { nonce, values }
+            MaskedValues {
+                nonce,
+                values,
+                is_time_lagging: false,
+            }
         };
         let mut replies = Vec::new();
         if request.needs_scores {

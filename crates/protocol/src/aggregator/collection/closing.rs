@@ -233,6 +233,7 @@ impl Collection {
         let scoring = Scoring {
             digest: self.digest,
             answered,
+            is_time_lagging: live.clone().any(|(_, scores)| scores.is_time_lagging),
             nonces: live.map(|(_, scores)| scores.nonce).collect(),
             covers: covered.map(|(_, decoded)| decoded.cover).collect(),
             format: SumFormat::WithFlags,

@@ -187,11 +187,19 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
         querier_index: 1,
         query,
     };
-    let mut collection = Collection::new(0, version, &[pending], &CoverPlan::default(), 0, 0);
+    let mut collection =
+        Collection::new(0, version, &[pending], &CoverPlan::default(), (0, None), 0);
     for &(member, manifest_version) in &scenario.linked {
         if scenario.has_scores && manifest_version >= scenario.batch_version {
             let values = vec![Contribution::default()];
-            collection.add_scores(MemberId(member), MaskedValues { nonce, values });
+            collection.add_scores(
+                MemberId(member),
+                MaskedValues {
+                    nonce,
+                    values,
+                    is_time_lagging: false,
+                },
+            );
         }
     }
     collection.poll(&mut Context {

@@ -45,6 +45,7 @@ impl Coordinator {
                 unix_ms: self.clocks.earliest_ms,
                 labels: Vec::new(),
                 sealed_tokens: Vec::new(),
+                lagging_unix_ms: None,
                 flag_key_versions: Vec::new(),
             }),
         };

@@ -125,7 +125,9 @@ impl Node {
         }
         let token = inquiry.unseal_token(&version.secrets.sealing_key)?;
         // Whether or not the token is flagged, since a missing answer would otherwise show that.
-        let unix_day = self.store.get_unix_day()?;
+        // Unlike a verdict, details cannot say that they may include expired reports.
+        let unix_day = (self.store.get_time().get_unix_day())
+            .filter(|_| !self.store.may_count_expired_reports())?;
         let unix_ms = self.store.get_unix_ms().ok()? as u64;
         let features = self.store.look_up_counted_features(unix_ms, token).ok()?;
         let facts = features.map_or_else(Facts::default, |features| Facts {

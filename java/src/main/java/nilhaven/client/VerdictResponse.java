@@ -11,7 +11,7 @@ import java.util.UUID;
  * @param responders how many members answered live; at least {@code minResponders}
  * @param membersCounted how many of the {@code memberCount} members have their reports in the sums
  * @param isComplete whether all do; otherwise {@link Verdict#CLEAR} may miss a report
- * @param mayIncludeExpired whether a member is covered, so that its report may count after its expiry
+ * @param mayIncludeExpired whether a member is covered or its time lags, so that its report may count after its expiry
  * @param mayUseFormerReportAge whether a report may count, or be missing, by an earlier maximum report age
  */
 public record VerdictResponse(

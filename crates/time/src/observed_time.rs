@@ -3,20 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use nilhaven_protocol::member::MAX_CLOCK_DIFFERENCE_MS;
 use serde::{Deserialize, Serialize};
+
+use crate::{MAX_CLOCK_DIFFERENCE_MS, WallClocks, is_same_time};
 
 /// The origin follows wall clocks that agree with it by at most 1 ms in this many, which is twice
 /// the largest frequency error that NTP corrects.
 const SLEW_PERIOD_MS: u64 = 1000;
-
-/// One reading of the wall clocks, in Unix milliseconds.
-#[derive(Clone, Copy)]
-pub struct WallClocks {
-    /// See [`nilhaven_protocol::member::MemberNode::get_agreed_unix_ms`].
-    pub agreed_ms: u64,
-    pub local_ms: u64,
-}
 
 /// A trusted reading of the wall clocks, and the monotonic time since. Their sum is never ahead of
 /// the real time, unless that reading was.
@@ -24,18 +17,16 @@ pub struct WallClocks {
 pub struct ObservedTime {
     /// How often an operator has replaced the origin.
     pub confirmation_count: u32,
+    /// The trusted reading.
     pub origin_unix_ms: u64,
+    /// The time that is known to have passed since.
     pub elapsed_ms: u64,
     /// Whether time may have passed that `elapsed_ms` lacks, as during a reboot.
     pub has_gap: bool,
 }
 
-pub fn is_same_time(first_ms: u64, second_ms: u64) -> bool {
-    first_ms.abs_diff(second_ms) <= MAX_CLOCK_DIFFERENCE_MS
-}
-
 impl ObservedTime {
-    pub fn new(origin_unix_ms: u64, confirmation_count: u32) -> Self {
+    pub(crate) fn new(origin_unix_ms: u64, confirmation_count: u32) -> Self {
         Self {
             confirmation_count,
             origin_unix_ms,
@@ -47,7 +38,7 @@ impl ObservedTime {
     /// Starts a member's first observation. If the running members' time `members_ms` is behind the
     /// wall clocks, either may be right, which is the doubt that a gap leaves. If it is ahead, there is no
     /// observation: a later correction of the clocks could not be told from a jump.
-    pub fn start_first(agreed_ms: u64, members_ms: Option<u64>) -> Option<Self> {
+    pub(crate) fn start_first(agreed_ms: u64, members_ms: Option<u64>) -> Option<Self> {
         match members_ms.filter(|&time_ms| !is_same_time(time_ms, agreed_ms)) {
             None => Some(Self::new(agreed_ms, 0)),
             Some(time_ms) => (time_ms < agreed_ms).then_some(Self {
@@ -57,6 +48,7 @@ impl ObservedTime {
         }
     }
 
+    /// Returns the Unix time in milliseconds.
     pub fn get_unix_ms(self) -> u64 {
         self.origin_unix_ms.saturating_add(self.elapsed_ms)
     }
@@ -65,7 +57,7 @@ impl ObservedTime {
     /// and then the longer observation, so a node that is new, or was down or paused, follows its siblings.
     ///
     /// A gap never replaces a time that `agreed_ms` confirms, or may yet confirm. That time then supersedes `sibling`.
-    pub fn merge_sibling_time(self, sibling: Self, agreed_ms: Option<u64>) -> Self {
+    pub(crate) fn merge_sibling_time(self, sibling: Self, agreed_ms: Option<u64>) -> Self {
         let get_rank = |time: Self| (time.confirmation_count, time.elapsed_ms);
         if get_rank(sibling) <= get_rank(self) {
             return self;
@@ -90,7 +82,7 @@ impl ObservedTime {
     }
 
     /// Corrects the drift of the last `interval_ms` towards `agreed_ms`, unless that has jumped.
-    pub fn follow_agreed_time(&mut self, agreed_ms: u64, interval_ms: u64) {
+    pub(crate) fn follow_agreed_time(&mut self, agreed_ms: u64, interval_ms: u64) {
         if is_same_time(agreed_ms, self.get_unix_ms()) {
             let max_step_ms = (interval_ms / SLEW_PERIOD_MS) as i64;
             let error_ms = agreed_ms.wrapping_sub(self.get_unix_ms()) as i64;
@@ -101,7 +93,7 @@ impl ObservedTime {
     }
 
     /// Adds the time that this member's nodes did not count, if `lower_bound_ms` shows that it passed.
-    pub fn advance_to(&mut self, lower_bound_ms: u64) {
+    pub(crate) fn advance_to(&mut self, lower_bound_ms: u64) {
         let missed_ms = lower_bound_ms.saturating_sub(self.get_unix_ms());
         if self.has_gap || missed_ms > MAX_CLOCK_DIFFERENCE_MS {
             self.elapsed_ms += missed_ms;
@@ -117,7 +109,7 @@ impl ObservedTime {
     }
 
     /// Returns the time by which reports expire, which no jump of wall clocks moves.
-    pub fn select_expiry_time(self, clocks: WallClocks) -> u64 {
+    pub(crate) fn select_expiry_time(self, clocks: WallClocks) -> u64 {
         self.find_confirming_time(clocks)
             .unwrap_or(self.get_unix_ms())
     }
@@ -126,7 +118,10 @@ impl ObservedTime {
     ///
     /// Wall clocks that are ahead of an observation without a gap have jumped. Those that are behind
     /// it may have been corrected since the origin, which would have hidden live reports.
-    pub fn find_possible_times(self, clocks: Option<WallClocks>) -> Option<RangeInclusive<u64>> {
+    pub(crate) fn find_possible_times(
+        self,
+        clocks: Option<WallClocks>,
+    ) -> Option<RangeInclusive<u64>> {
         let observed_ms = self.get_unix_ms();
         if clocks.is_some_and(|clocks| {
             self.find_confirming_time(clocks).is_some()
@@ -146,11 +141,15 @@ impl ObservedTime {
 /// When the process of each aggregator started, in observed time. With the processes' uptimes, that
 /// gives a lower bound on the time after a gap. It holds for a later process too, whose uptime is shorter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AggregatorStarts(BTreeMap<u8, u64>);
+pub(crate) struct AggregatorStarts(BTreeMap<u8, u64>);
 
 impl AggregatorStarts {
     /// Returns the latest time that `majority` of the aggregators in `uptimes_ms` show to have passed.
-    pub fn find_lower_bound(&self, uptimes_ms: &[(u8, u64)], majority: usize) -> Option<u64> {
+    pub(crate) fn find_lower_bound(
+        &self,
+        uptimes_ms: &[(u8, u64)],
+        majority: usize,
+    ) -> Option<u64> {
         let mut bounds = Vec::from_iter(uptimes_ms.iter().filter_map(|(aggregator, uptime_ms)| {
             Some(self.0.get(aggregator)?.saturating_add(*uptime_ms))
         }));
@@ -158,7 +157,7 @@ impl AggregatorStarts {
         bounds.into_iter().nth_back(majority - 1)
     }
 
-    pub fn record_uptimes(&mut self, uptimes_ms: &[(u8, u64)], time: ObservedTime) {
+    pub(crate) fn record_uptimes(&mut self, uptimes_ms: &[(u8, u64)], time: ObservedTime) {
         for &(aggregator, uptime_ms) in uptimes_ms {
             let start_ms = time.get_unix_ms().saturating_sub(uptime_ms);
             let recorded_ms = self.0.entry(aggregator).or_default();
@@ -170,7 +169,7 @@ impl AggregatorStarts {
     }
 
     /// Returns whether both have the same aggregators, with starts that agree.
-    pub fn agrees_with(&self, other: &Self) -> bool {
+    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
         self.0.keys().eq(other.0.keys())
             && (self.0.values().zip(other.0.values()))
                 .all(|(&own, &other)| is_same_time(own, other))

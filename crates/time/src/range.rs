@@ -1,7 +1,6 @@
-//! The times that the present may have, by which credentials expire.
+//! The times that the present may have.
 
-/// The longest doubt about the time in which a member keeps working without a confirmation.
-pub const MAX_TIME_LAG_MS: u64 = 86_400_000;
+use crate::MAX_TIME_LAG_MS;
 
 /// An inclusive range of Unix times in milliseconds that contains the present.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
