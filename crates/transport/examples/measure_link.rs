@@ -34,6 +34,7 @@ const LINK_DELAYS: LinkDelays = LinkDelays {
     rtt_ms: [4.0, 4.0],
     jitter_ms: 0.1,
     sites: Vec::new(),
+    aggregator_sites: Vec::new(),
 };
 
 fn create_member(index: u8) -> NodeId {

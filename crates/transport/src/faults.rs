@@ -27,6 +27,9 @@ pub struct LinkDelays {
     /// added to what a pair draws from `rtt_ms`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<Site>,
+    /// The index in `sites` of each aggregator, if it is not the default.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aggregator_sites: Vec<usize>,
 }
 
 /// One row of a symmetric matrix of round-trip times.
@@ -82,7 +85,10 @@ impl LinkDelays {
         let [row, column] = [first, second].map(|organization| {
             let index = match organization {
                 Organization::Member(member) => usize::from(member.0),
-                Organization::Aggregator(aggregator) => usize::from(aggregator),
+                Organization::Aggregator(aggregator) => {
+                    let index = usize::from(aggregator);
+                    self.aggregator_sites.get(index).copied().unwrap_or(index)
+                }
             };
             index.checked_rem(self.sites.len())
         });

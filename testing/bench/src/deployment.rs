@@ -37,7 +37,10 @@ pub fn create_cluster_spec(
         ..ClusterSpec::new(directory, executable)
     };
     if spec.hosts.is_none() {
-        spec.link_delays = create_link_delays(workload);
+        spec.link_delays = create_link_delays(workload, 0);
+        spec.committee_sites = (0..consortium.committees)
+            .map(|committee| create_link_delays(workload, committee).aggregator_sites)
+            .collect();
         spec.scoring_injection = Some(create_scoring_injection(workload));
     }
     spec
@@ -46,32 +49,43 @@ pub fn create_cluster_spec(
 /// Lets each member declare its share of the queries.
 fn create_home_terms(workload: &Workload) -> HomeTerms {
     let consortium = &workload.consortium;
-    if consortium.committees == 1 {
+    if consortium.committees == 1 && consortium.regions.is_empty() {
         return HomeTerms::default();
     }
     let weights =
         (1..=consortium.members).map(|rank| f64::from(rank).powf(-workload.queries.member_skew));
     let mean_weight = weights.clone().sum::<f64>() / f64::from(consortium.members);
-    let create_traffic = |weight: f64| MemberTraffic {
+    let find_region = |member_index: usize| {
+        let sites = &workload.network.sites;
+        let site = &sites[member_index.checked_rem(sites.len())?];
+        let mut regions = consortium.regions.iter();
+        regions.find(|region| region.member_sites.contains(&site.name))
+    };
+    let create_traffic = |(member_index, weight): (usize, f64)| MemberTraffic {
         // The declared volume is also a budget, which no member may exhaust.
         relative_volume: (weight / mean_weight).max(0.01),
-        region: None,
+        region: find_region(member_index).map(|region| region.name.clone()),
     };
     HomeTerms {
-        member_traffic: weights.map(create_traffic).collect(),
-        committee_regions: Vec::new(),
+        member_traffic: weights.enumerate().map(create_traffic).collect(),
+        committee_regions: ((0..).zip(&consortium.regions))
+            .map(|(committee, region)| (committee, region.name.clone()))
+            .collect(),
         skips_homes: consortium.homes == Some(false),
     }
 }
 
-/// Returns the delays of a local cluster's links.
-pub(crate) fn create_link_delays(workload: &Workload) -> LinkDelays {
+/// Returns the delays of a local cluster's links that end in `committee`.
+pub(crate) fn create_link_delays(workload: &Workload, committee: u8) -> LinkDelays {
     let network = &workload.network;
+    let region = workload.consortium.regions.get(usize::from(committee));
+    let site_names = region.iter().flat_map(|region| &region.aggregator_sites);
     LinkDelays {
         seed: workload.seed,
         rtt_ms: network.rtt_ms,
         jitter_ms: network.jitter_ms,
         sites: network.sites.clone(),
+        aggregator_sites: (site_names.filter_map(|name| network.find_site(name))).collect(),
     }
 }
 

@@ -8,6 +8,7 @@ use nilhaven_bench::workload::{
     Disk, EventKind, EventPlan, Workload, WorkloadError, load_workload,
 };
 use nilhaven_manifest::MemberId;
+use nilhaven_transport::LinkDelays;
 use nilhaven_transport::Organization::{Aggregator, Member};
 
 fn get_workloads_directory() -> PathBuf {
@@ -147,6 +148,41 @@ fn sites_determine_the_round_trips_of_a_local_cluster() {
     ] {
         let round_trip = delays.get_round_trip(first, second);
         assert_eq!((round_trip.as_secs_f64() * 1e3).round(), expected_ms);
+    }
+}
+
+#[test]
+fn members_declare_their_rates_and_the_regions_of_their_sites() {
+    let workload = load_named("us-regional.toml", &[]).unwrap();
+    let (directory, executable) = (
+        tempfile::tempdir().unwrap(),
+        std::env::current_exe().unwrap(),
+    );
+    let spec = create_cluster_spec(&workload, directory.path(), &executable, None);
+    let cluster = nilhaven_cluster::prepare(&spec).unwrap();
+    let manifest = cluster.manifest.manifest();
+    for (member, committee) in [(0, 0), (2, 1), (12, 1), (15, 0)] {
+        let home = manifest.get_home(MemberId(member), 0);
+        assert_eq!(home.get_share(committee), 1.0, "member {member}");
+    }
+    let [first, last] = [0, 31].map(|index| manifest.members[index].declaration.get_daily_volume());
+    assert_eq!((first as f64 / last as f64).round(), 16.0);
+    let path = directory.path().join("nodes/a0-1/node.toml");
+    let config: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
+    let delays: LinkDelays = config["injection"]["link_delays"]
+        .clone()
+        .try_into()
+        .unwrap();
+    let round_trip = delays.get_round_trip(Aggregator(0), Member(MemberId(4)));
+    assert_eq!(round_trip.as_millis(), 25, "from DEN to SFO");
+
+    for (assignment, expected) in [
+        ("consortium.committees=1", "consortium.regions"),
+        ("consortium.regions.1.member_sites.0=LAX", "no site \"LAX\""),
+        ("consortium.aggregators=3", "must have 3 names"),
+    ] {
+        let error = load_named("us-regional.toml", &[assignment]).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
     }
 }
 

@@ -73,10 +73,17 @@ pub(crate) fn write_node_config(
             client_crl: None,
         }),
     };
+    // An aggregator node applies the delays of all its links to members.
+    let mut link_delays = spec.link_delays.clone();
+    if let NodeId::Aggregator { committee, .. } = node.node_id
+        && let Some(sites) = spec.committee_sites.get(usize::from(committee))
+    {
+        link_delays.aggregator_sites.clone_from(sites);
+    }
     let build_injection = |scoring: Option<ScoringInjection>| {
         (is_loopback || scoring.is_some()).then(|| InjectionSection {
             capture_file: spec.capture_frames.then(|| CAPTURE_FILE_NAME.into()),
-            link_delays: spec.link_delays.clone(),
+            link_delays: link_delays.clone(),
             clock_offset_ms: None,
             scoring,
         })

@@ -53,6 +53,9 @@ pub struct ClusterSpec {
     pub hosts: Option<Hosts>,
     /// The injected delay between organizations. Loopback only.
     pub link_delays: LinkDelays,
+    /// For each of the first committees, its [`LinkDelays::aggregator_sites`].
+    #[serde(default)]
+    pub committee_sites: Vec<Vec<usize>>,
     /// The injected scoring delay, whose `member` and `node` are set for each node.
     pub scoring_injection: Option<ScoringInjection>,
     /// Whether every node writes its decrypted frames to a file. Loopback only; see
@@ -86,6 +89,7 @@ impl ClusterSpec {
             base_port: None,
             hosts: None,
             link_delays: LinkDelays::default(),
+            committee_sites: Vec::new(),
             scoring_injection: None,
             capture_frames: false,
             scorers: Vec::new(),

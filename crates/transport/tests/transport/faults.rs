@@ -28,7 +28,7 @@ fn round_trips_are_symmetric_in_range_and_zero_within_an_organization() {
         seed: 7,
         rtt_ms: [10.0, 40.0],
         jitter_ms: 0.0,
-        sites: Vec::new(),
+        ..LinkDelays::default()
     };
     let aggregator = Organization::Aggregator(0);
     let mut total = Duration::ZERO;
@@ -51,7 +51,7 @@ async fn jitter_preserves_order() {
         seed: 1,
         rtt_ms: [60.0, 60.0],
         jitter_ms: 20.0,
-        sites: Vec::new(),
+        ..LinkDelays::default()
     });
     member.connect(&mut aggregator).await;
     let frames: Vec<Bytes> = (0..200u8).map(|index| vec![index].into()).collect();

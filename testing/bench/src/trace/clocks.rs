@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 
+use nilhaven_manifest::NodeId;
 use nilhaven_transport::LinkDelays;
 
 use super::index::{NodeIndex, Stamp, TraceIndex};
@@ -15,7 +16,8 @@ const MAX_WINDOW_RADIUS: i64 = 4;
 
 pub(super) struct Clocks<'a> {
     index: &'a TraceIndex<'a>,
-    injected_delays: Option<LinkDelays>,
+    /// By committee.
+    injected_delays: Option<Vec<LinkDelays>>,
     /// By the sender's host, the receiver's host and the window: the least difference of their clocks.
     minimums_us: HashMap<(usize, usize, i64), i64>,
     /// The least one-way delay between two hosts, in both orders.
@@ -24,7 +26,7 @@ pub(super) struct Clocks<'a> {
 }
 
 impl<'a> Clocks<'a> {
-    pub fn new(index: &'a TraceIndex<'a>, injected_delays: Option<LinkDelays>) -> Self {
+    pub fn new(index: &'a TraceIndex<'a>, injected_delays: Option<Vec<LinkDelays>>) -> Self {
         let mut clocks = Self {
             index,
             injected_delays,
@@ -96,7 +98,15 @@ impl<'a> Clocks<'a> {
     /// Returns the least one-way delay between two nodes.
     pub fn get_link_ms(&self, from: NodeIndex, to: NodeIndex) -> f64 {
         if let Some(delays) = &self.injected_delays {
-            let [from, to] = [from, to].map(|node| self.index.nodes[node].node_id.into());
+            let ends = [from, to].map(|node| self.index.nodes[node].node_id);
+            let committee = ends.iter().find_map(|node| match *node {
+                NodeId::Aggregator { committee, .. } => Some(usize::from(committee)),
+                NodeId::Member { .. } => None,
+            });
+            let delays = committee
+                .and_then(|number| delays.get(number))
+                .unwrap_or(&delays[0]);
+            let [from, to] = ends.map(Into::into);
             return delays.get_round_trip(from, to).as_secs_f64() * 1e3 / 2.0;
         }
         match [from, to].map(|node| self.index.host_indexes[node]) {

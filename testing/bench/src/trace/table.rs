@@ -149,9 +149,10 @@ impl TimeTable {
             index,
             clocks: &Clocks::new(
                 index,
-                trace
-                    .has_injected_links
-                    .then(|| create_link_delays(workload)),
+                trace.has_injected_links.then(|| {
+                    let committees = 0..workload.consortium.committees;
+                    Vec::from_iter(committees.map(|number| create_link_delays(workload, number)))
+                }),
             ),
             threshold: usize::from(workload.consortium.aggregators) / 2 + 1,
         };

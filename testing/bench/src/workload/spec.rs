@@ -102,9 +102,31 @@ pub struct ConsortiumSpec {
     /// Whether members get home committees, as by default. Otherwise a hash of each query ID selects one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub homes: Option<bool>,
+    /// The region of each of the first committees.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub regions: Vec<RegionSpec>,
     /// How long aggregators keep a decision.
     #[serde(default = "get_default_retention_s")]
     pub retention_s: u32,
+}
+
+/// A regional committee. Its sites are names in `network.sites`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegionSpec {
+    /// The region's name.
+    pub name: String,
+    /// The sites whose members declare the region.
+    pub member_sites: Vec<String>,
+    /// The site of each aggregator's node in the committee.
+    pub aggregator_sites: Vec<String>,
+}
+
+impl NetworkSpec {
+    /// Returns the index of the site called `name`.
+    pub fn find_site(&self, name: &str) -> Option<usize> {
+        self.sites.iter().position(|site| site.name == name)
+    }
 }
 
 fn get_default_cohort_size() -> u16 {

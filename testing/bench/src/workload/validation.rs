@@ -138,6 +138,22 @@ impl Workload {
         check_bounds("network.rtt_ms", network.rtt_ms)?;
         check_range("network.jitter_ms", network.jitter_ms, MILLISECONDS)?;
         Site::validate_matrix(&network.sites).or_else(|reason| reject("network.sites", reason))?;
+        check_range(
+            "the length of consortium.regions",
+            consortium.regions.len(),
+            0..=consortium.committees.into(),
+        )?;
+        for (index, region) in consortium.regions.iter().enumerate() {
+            let key = format!("consortium.regions[{index}]");
+            let mut names = region.member_sites.iter().chain(&region.aggregator_sites);
+            if let Some(name) = names.find(|name| network.find_site(name).is_none()) {
+                return reject(&key, format!("network.sites has no site {name:?}"));
+            }
+            if region.aggregator_sites.len() != usize::from(consortium.aggregators) {
+                let count = consortium.aggregators;
+                return reject(&key, format!("aggregator_sites must have {count} names"));
+            }
+        }
         check_range("scoring.median_ms", scoring.median_ms, MILLISECONDS)?;
         check_range("scoring.sigma", scoring.sigma, 0.0..=10.0)?;
         check_range(
