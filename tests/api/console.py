@@ -43,8 +43,8 @@ def submit_until(form, expected_text, before_attempt=lambda: None):
 
 def refresh_until(section, expected_text):
     def has_text():
-        with section.page.expect_response(re.compile("limit=")):
-            section.get_by_role("button", name="Refresh").click()
+        section.get_by_role("button", name="Refresh").click()
+        expect(section.locator(".content")).to_have_attribute("aria-busy", "false")
         return re.search(expected_text, section.inner_text(), re.DOTALL)
 
     wait_until(has_text)
@@ -58,3 +58,29 @@ def save_report(node, report_id, email, **fields):
         "confirmed_at": datetime.now(UTC).isoformat(),
     }
     wait_until(lambda: node.send_request("POST", "/v1/reports", report | fields).ok)
+
+
+def list_emails(*values):
+    return [{"type": "email", "value": value} for value in values]
+
+
+def send_write(node, method, path, body):
+    wait_until(lambda: node.send_request(method, path, body).ok)
+
+
+def open_dispute(node, dispute_id, email):
+    body = {"dispute_id": dispute_id, "identifier": list_emails(email)[0]}
+    send_write(node, "POST", "/v1/disputes", body)
+
+
+def wait_for_disputes(node, expected_count):
+    def list_disputes():
+        return node.send_request("GET", "/v1/incoming-disputes").json().get("disputes", [])
+
+    wait_until(lambda: len(list_disputes()) == expected_count)
+    return list_disputes()
+
+
+def suspend_reports(node, dispute):
+    path = f"/v1/incoming-disputes/{dispute['id']}/decision"
+    send_write(node, "PUT", path, {"decision": "suspend"})

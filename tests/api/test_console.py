@@ -420,7 +420,7 @@ def test_member_sees_refusals_but_not_who_is_absent(cluster, page):
     submit_until(form, "^clear", before_attempt=lambda: wait_for_new_traffic_sample(node))
     expect(page.locator("#readiness .success")).to_have_text("ready")
     with pause_nodes(cluster.members[2] + cluster.members[4] + cluster.members[5]):
-        submit_until(form, "no verdict.*fewer than 4 members")
+        submit_until(form, "no verdict.*fewer than 4 members could be counted")
         expect(page.locator("#readiness")).to_have_text("queries refused")
         expect(page.locator("#responders .note")).to_contain_text("No current verdict")
         expect(page.locator("#refusals .note")).to_contain_text("too few responders")

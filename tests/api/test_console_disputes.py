@@ -2,42 +2,20 @@
 
 import re
 
-from cluster import wait_until
 from console import (
     fill_identifier,
     fill_report_id,
+    list_emails,
+    open_dispute,
     refresh_until,
     save_report,
+    send_write,
     sign_in,
     submit_until,
+    suspend_reports,
+    wait_for_disputes,
 )
 from playwright.sync_api import expect
-
-
-def list_emails(*values):
-    return [{"type": "email", "value": value} for value in values]
-
-
-def send_write(node, method, path, body):
-    wait_until(lambda: node.send_request(method, path, body).ok)
-
-
-def open_dispute(node, dispute_id, email):
-    body = {"dispute_id": dispute_id, "identifier": list_emails(email)[0]}
-    send_write(node, "POST", "/v1/disputes", body)
-
-
-def wait_for_disputes(node, expected_count):
-    def list_disputes():
-        return node.send_request("GET", "/v1/incoming-disputes").json().get("disputes", [])
-
-    wait_until(lambda: len(list_disputes()) == expected_count)
-    return list_disputes()
-
-
-def suspend_reports(node, dispute):
-    path = f"/v1/incoming-disputes/{dispute['id']}/decision"
-    send_write(node, "PUT", path, {"decision": "suspend"})
 
 
 def test_suspended_report_shows_its_own_expiry_and_stays_suspended_when_edited(cluster, page):
@@ -100,6 +78,9 @@ def test_uphold_is_confirmed_and_shows_the_suspension_of_another_dispute(cluster
     card.get_by_role("button", name="Uphold").click()
     dialog.get_by_role("button", name="Uphold reports").click()
     expect(card.locator(".badge")).to_have_text("upheld, but suspended by another dispute")
+    page.locator("#incoming-disputes .entry").last.get_by_role("button", name="Uphold").click()
+    dialog.get_by_role("button", name="Uphold reports").click()
+    expect(page.locator("#incoming-disputes .badge")).to_have_text(["upheld", "upheld"])
 
 
 def test_opened_dispute_is_listed_first(cluster, page):

@@ -66,7 +66,10 @@ def test_a_report_is_saved_amended_and_retracted(driver, members):
     levels = [change, change | {"report_id": "missing"}]
     assert driver.run_operation("change_levels", levels=levels) == ["duplicate", "not_found"]
 
-    driver.run_operation("retract_report", report_id=report_id)
+    driver.expect_error(
+        "report_id_conflict", "retract_report", report_id=report_id, revision=revision
+    )
+    driver.run_operation("retract_report", report_id=report_id, revision=revision + 1)
     wait_for_sums(driver, [suspect], [0])
     assert driver.run_operation("save_report", **report) == "retracted"
     driver.expect_error("report_retracted", "get_report", report_id=report_id)

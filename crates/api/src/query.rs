@@ -213,7 +213,7 @@ pub struct RefusalResponse {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RefusalCause {
-    /// Fewer than k members answered in time.
+    /// Fewer than k live members could be counted. One counts only with its cohort mates, live or covered.
     TooFewResponders,
     /// The gateway had no answer from a majority of aggregators by its deadline.
     QuorumUnreachable,

@@ -231,6 +231,9 @@ pub struct MemberHealth {
     /// What the member's own queries get at this aggregator, if a node of it is connected.
     #[serde(default)]
     pub queries: Option<crate::QueryForecast>,
+    /// The `members_counted` of the member's own verdicts at this aggregator, if `queries` expects any.
+    #[serde(default)]
+    pub members_counted: Option<u16>,
     /// Duration of the ongoing absence, if `answering` is false.
     pub absent_for_ms: Option<u64>,
     /// Queries of the member that this aggregator has counted since it started.

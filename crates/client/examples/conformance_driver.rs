@@ -78,7 +78,10 @@ async fn run_operation(
         )
         .into(),
         "get_report" => json!(client.get_report(report_id).await?),
-        "retract_report" => json!(client.retract_report(report_id).await?.outcome),
+        "retract_report" => match fields["revision"].as_u64() {
+            Some(revision) => json!(client.retract_revision(report_id, revision).await?.outcome),
+            None => json!(client.retract_report(report_id).await?.outcome),
+        },
         "list_reports" => list_ids(async |after| client.list_reports(after, 1000).await).await?,
         "list_recent_reports" => {
             list_ids(async |after| client.list_recent_reports(after, 1000).await).await?

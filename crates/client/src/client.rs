@@ -190,6 +190,17 @@ impl Client {
             .await
     }
 
+    /// Like [`Self::retract_report`], but a report with another `revision` stays, which is the problem `report_id_conflict`.
+    pub async fn retract_revision(
+        &self,
+        report_id: &str,
+        revision: u64,
+    ) -> Result<ReportReceipt, ClientError> {
+        let request = Request::for_report_id(Method::DELETE, report_id)?;
+        self.execute(request.with_parameter("revision", revision))
+            .await
+    }
+
     /// Returns up to `limit` reports whose IDs sort after `after`.
     pub async fn list_reports(
         &self,

@@ -4,8 +4,8 @@ import { SAMPLE_COUNT, createChart } from "./chart.js";
 import { createElement, formatDuration, formatNumber, setChildren, sumValues } from "./dom.js";
 
 const QUERY_FAULTS = {
-  refused: { tone: "danger", label: "queries refused", text: "its queries are refused" },
-  incomplete: { tone: "warning", label: "verdicts incomplete", text: "its verdicts are incomplete" },
+  refused: { tone: "danger", label: "queries refused", describe: () => "its queries are refused" },
+  incomplete: { tone: "warning", label: "verdicts incomplete", describe: (member) => `its verdicts are incomplete, and count ${member.members_counted}` },
 };
 
 const samples = [];
@@ -44,7 +44,7 @@ function describeMember(member, isCohortWhole, isNodeReady) {
   if (!member.answering && !member.covered) return ["danger", `${absence}, not covered`];
   const [tone, state] = member.answering ? ["success", "answering"] : ["blue", `${absence}, covered`];
   const fault = QUERY_FAULTS[member.queries];
-  const text = [state, !isCohortWhole && "not counted", fault?.text].filter(Boolean).join(", ");
+  const text = [state, !isCohortWhole && "not counted", fault?.describe(member)].filter(Boolean).join(", ");
   return [fault?.tone ?? (isCohortWhole ? tone : "warning"), text];
 }
 
@@ -77,11 +77,19 @@ export function assessAggregatorService(status) {
   return { tone: "success", label: "ready" };
 }
 
+/** The count depends on the querier, which is no holder in its own queries and has its own units. */
+function describeCountedMembers({ members }) {
+  const counts = members.map((member) => member.members_counted).filter(Number.isInteger);
+  if (counts.length === 0) return "no member gets one";
+  const [lowest, highest] = [Math.min(...counts), Math.max(...counts)];
+  const range = lowest === highest ? `${lowest} are counted` : `${lowest} to ${highest} are counted, depending on who asks`;
+  return `${range}, including covered ones${members.some((member) => member.queries === "refused") ? "; some queries are refused" : ""}`;
+}
+
 export function renderAggregatorView(status) {
   recordSample(status);
   const cohorts = [...Map.groupBy(status.members, (member) => member.cohort).values()];
   const isWhole = (cohort) => cohort.every((member) => member.answering || member.covered);
-  const countedMembers = cohorts.filter(isWhole).flat().length;
   const getValues = (name) => samples.map((sample) => sample[name] ?? null);
   const latest = samples.at(-1);
   const charts = [
@@ -99,7 +107,7 @@ export function renderAggregatorView(status) {
       value: formatNumber(latest.answering),
       unit: `of ${status.member_count}`,
       note: status.ready
-        ? `A verdict needs ${status.min_responders}; ${countedMembers} are counted, including covered ones`
+        ? `A verdict needs ${status.min_responders}; ${describeCountedMembers(status)}`
         : "Not meaningful while this node is not ready",
       series: [{ tone: "success", values: getValues("answering") }],
       threshold: status.min_responders,

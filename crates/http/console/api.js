@@ -27,7 +27,10 @@ export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 /** Sends a request and returns the parsed response. */
-export async function callApi(method, path, { body, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
+export const callApi = async (method, path, options) => (await fetchResponse(method, path, options)).result;
+
+/** Like `callApi`, but returns the HTTP `status` beside the parsed `result`. */
+export async function fetchResponse(method, path, { body, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   let response, result;
   try {
     response = await fetch(path, {
@@ -45,5 +48,5 @@ export async function callApi(method, path, { body, timeoutMs = REQUEST_TIMEOUT_
     throw new ConnectionError(`The node is unreachable${response ? ` (HTTP ${response.status})` : ""}.`);
   }
   if (!response.ok) throw new ProblemError(result);
-  return result;
+  return { status: response.status, result };
 }

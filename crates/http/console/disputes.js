@@ -1,14 +1,15 @@
 // The queue of disputes about the member's reports, and the member's own disputes.
 
-import { callApi } from "./api.js";
+import { callApi, fetchResponse } from "./api.js";
 import { createBadge, createButton, createElement, formatCount, formatTime } from "./dom.js";
 import { initializeForm, parseId } from "./forms.js";
 import { createIdentifierText, initializeIdentifiers, readIdentifiers } from "./identifiers.js";
 import { addParameters, createPagedList, initializeListSection, runAction } from "./lists.js";
-import { announceReportChange, confirmQuestion, confirmRetraction, createOutcome, createReportDetails, getReportPath, watchReportChanges } from "./report_view.js";
+import { announceReportChange, confirmQuestion, confirmRetraction, createOutcome, createReportDetails, getReportPath } from "./report_view.js";
 import { searchById } from "./reports.js";
 
 const PAGE_SIZE = 10;
+const HTTP_CREATED = 201;
 /** Only a later decision can replace one. */
 const DECISIONS = [
   { decision: "suspend", label: "Suspend", tone: "blue", state: "suspended", effect: "The reports stop counting for this identifier until you uphold or retract them." },
@@ -21,6 +22,9 @@ const form = document.getElementById("dispute-form");
 
 /** The IDs of the disputes that this page has opened, newest first. The API lists by ID, so they could be on any page. */
 const openedIds = [];
+
+/** For each card of the queue, the function that takes the IDs of reports that another card or view has changed. */
+const changeHandlers = new WeakMap();
 
 /** `createEntries(reportId)` returns the elements of one report. */
 async function createReportList(reportIds, createEntries) {
@@ -39,16 +43,29 @@ async function fetchIncomingDispute(id) {
   return dispute;
 }
 
-/** Shows every identifier of the reports that a retraction would erase now, and returns whether the user confirms it. */
+const listReportIds = (dispute) => [...dispute.report_ids, ...dispute.later_report_ids];
+const fetchReport = (reportId) => callApi("GET", getReportPath(reportId));
+
+/**
+ * Shows every identifier of the reports that a retraction would erase now, and returns whether the user confirms it.
+ * A decision names no revisions, so they are read again after the confirmation.
+ */
 async function confirmDisputeRetraction(dispute) {
-  const reportIds = [...dispute.report_ids, ...dispute.later_report_ids];
+  const [reportIds, shownReports] = [listReportIds(dispute), []];
   const createEntries = async (reportId) => {
-    const report = await callApi("GET", getReportPath(reportId));
+    const report = await fetchReport(reportId);
+    shownReports.push(report);
     return [createElement("article", "entry", createElement("code", "", reportId), createReportDetails(report))];
   };
   const text = reportIds.length ? "These reports are erased, with all of their identifiers:" : "No report has the disputed identifier any more.";
   const details = createElement("div", "", createElement("p", "", text), await createReportList(reportIds, createEntries));
-  return confirmRetraction(reportIds, details, dispute.report_count + dispute.later_report_ids.length);
+  if (!(await confirmRetraction(reportIds, details, dispute.report_count + dispute.later_report_ids.length))) return false;
+  const isAmended = async (shown) => (await fetchReport(shown.report_id)).revision !== shown.revision;
+  const presentIds = listReportIds(await fetchIncomingDispute(dispute.id));
+  if (JSON.stringify(presentIds) !== JSON.stringify(reportIds) || (await Promise.all(shownReports.map(isAmended))).includes(true)) {
+    throw new Error("the reports have changed since the dialog showed them, and nothing is retracted; choose Retract again");
+  }
+  return true;
 }
 
 function confirmUphold(dispute) {
@@ -66,18 +83,20 @@ function createIncomingCard(dispute) {
   const reportList = createElement("div");
   const reportCount = createElement("summary");
   const reports = createElement("details", "", reportCount, reportList);
-  const listReportIds = () => [...dispute.report_ids, ...dispute.later_report_ids];
-  const loadReports = async () => reports.open && reportList.replaceChildren(await createReportList(listReportIds(), searchById));
+  const loadReports = async () => reports.open && reportList.replaceChildren(await createReportList(listReportIds(dispute), searchById));
   reports.addEventListener("toggle", () => runAction(reports, error, loadReports));
+  const reloadDispute = async () => {
+    dispute = await fetchIncomingDispute(dispute.id);
+    renderState();
+  };
   const sendDecision = async (decision) => {
     if (decision === "uphold" && !(await confirmUphold(dispute))) return;
     if (decision === "retract") {
-      dispute = await fetchIncomingDispute(dispute.id);
-      renderState();
+      await reloadDispute();
       if (dispute.decision === "retract" || !(await confirmDisputeRetraction(dispute))) return;
     }
     const request = callApi("PUT", `/v1/incoming-disputes/${dispute.id}/decision`, { body: { decision } });
-    dispute = await request.finally(() => announceReportChange(card, listReportIds()));
+    dispute = await request.finally(() => announceReportChange(card, listReportIds(dispute)));
     renderState();
     await loadReports();
   };
@@ -100,6 +119,11 @@ function createIncomingCard(dispute) {
     if (laterIds) summary.append(createElement("p", "error", `The decision does not apply to the later reports ${laterIds}.`));
   };
   const card = createElement("article", "entry", createElement("div", "actions", ...buttons, state), summary, reports, error);
+  changeHandlers.set(card, (reportIds) => {
+    if (!reportIds.some((reportId) => listReportIds(dispute).includes(reportId))) return;
+    reports.open = false;
+    runAction(summary, error, reloadDispute);
+  });
   renderState();
   return card;
 }
@@ -124,6 +148,8 @@ async function fetchIncomingPage(after) {
   return { entries: page.disputes.map(createIncomingCard), nextAfter: page.next_after };
 }
 
+const fetchHasPending = async () => (await callApi("GET", "/v1/dispute-summary")).has_pending;
+
 async function fetchOwnPage(after) {
   const page = await callApi("GET", addParameters("/v1/disputes", { after, limit: PAGE_SIZE }));
   const opened = await Promise.all((after ? [] : openedIds).map((id) => callApi("GET", `/v1/disputes/${encodeURIComponent(id)}`)));
@@ -132,16 +158,23 @@ async function fetchOwnPage(after) {
 }
 
 export function initializeDisputes(schemas) {
-  const loadQueue = initializeListSection("incoming-disputes", "No dispute waits for your decision.", fetchIncomingPage);
+  const loadQueue = initializeListSection("incoming-disputes", "No dispute waits for your decision.", fetchIncomingPage, fetchHasPending);
   allCheckbox.addEventListener("change", loadQueue);
-  watchReportChanges(queue, () => queue.querySelectorAll("details").forEach((reports) => (reports.open = false)));
+  document.addEventListener("report-change", ({ detail }) => {
+    for (const card of queue.querySelectorAll(".entry")) card.contains(detail.source) || changeHandlers.get(card)?.(detail.reportIds);
+  });
   const loadOwn = initializeListSection("own-disputes", "You have opened no dispute.", fetchOwnPage);
   initializeIdentifiers(form, schemas.Identifier.properties.type.enum);
   initializeForm(form, "Opening…", async () => {
     const body = { dispute_id: parseId(form.elements.dispute_id), identifier: readIdentifiers(form)[0] };
-    const addOpenedId = () => openedIds.includes(body.dispute_id) || openedIds.unshift(body.dispute_id);
-    await callApi("POST", "/v1/disputes", { body }).then(addOpenedId).finally(loadOwn);
+    const addOpenedId = (response) => {
+      if (!openedIds.includes(body.dispute_id)) openedIds.unshift(body.dispute_id);
+      return response;
+    };
+    const { status, result: dispute } = await fetchResponse("POST", "/v1/disputes", { body }).then(addOpenedId).finally(loadOwn);
     form.reset();
-    return [createOutcome("success", "Opened", body.dispute_id, "reaches every member that flags the identifier.")];
+    if (status === HTTP_CREATED) return [createOutcome("success", "Opened", body.dispute_id, "reaches every member that flags the identifier.")];
+    const text = `has existed since ${formatTime(dispute.opened_at)}. ${describeOwnDispute(dispute)} A new review needs a new ID.`;
+    return [createOutcome("neutral", "Already opened", body.dispute_id, text)];
   });
 }

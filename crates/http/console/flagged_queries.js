@@ -39,5 +39,6 @@ async function fetchPage(after) {
 }
 
 export function initializeFlaggedQueries() {
-  initializeListSection("flagged-queries", "No query was flagged.", fetchPage);
+  const fetchHitCount = async () => (await callApi("GET", "/v1/statistics")).hits;
+  document.addEventListener("flagged-query", initializeListSection("flagged-queries", "No query was flagged.", fetchPage, fetchHitCount));
 }

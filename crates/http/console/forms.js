@@ -67,7 +67,11 @@ async function runRequest(form, progressText, sendRequest) {
   }
   fieldset.disabled = false;
   // Otherwise the user has moved to another part of the page.
-  if (document.activeElement === result) (form.querySelector("[aria-invalid]") ?? previousFocus).focus();
+  if (document.activeElement !== result) return;
+  const invalidInput = form.querySelector("[aria-invalid]");
+  if (invalidInput) return invalidInput.focus();
+  previousFocus.focus({ preventScroll: true });
+  result.scrollIntoView({ block: "nearest" });
 }
 
 function clearInputErrors(form) {

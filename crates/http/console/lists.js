@@ -3,6 +3,8 @@
 import { createButton, createElement } from "./dom.js";
 import { describeError } from "./forms.js";
 
+const POLL_INTERVAL_MS = 3000;
+
 /**
  * Returns a list with the entries of `firstPage`. `fetchPage(after)` returns `{ entries, nextAfter }`.
  * A further page is appended, so the page neither scrolls nor loses the state of an entry.
@@ -44,25 +46,43 @@ export async function runAction(container, error, action) {
 /**
  * Fills the list of the section `id`, now and at each click of its Refresh button. Returns the function that does it.
  * A page can have its own `emptyText`.
+ *
+ * A list that is empty, or whose page is `isReplaceable`, is filled again when `fetchVersion()` gives a new true value.
+ * That avoids polling a route that writes an audit entry. The default suits the other routes.
  */
-export function initializeListSection(id, emptyText, fetchPage) {
+export function initializeListSection(id, emptyText, fetchPage, fetchVersion = async () => Symbol()) {
   const section = document.getElementById(id);
   const content = section.querySelector(".content");
   let latestLoad;
-  const loadList = async () => {
+  /** `version` is undefined unless a poll has caused the load. */
+  const loadList = async (version) => {
     const load = (latestLoad = Symbol());
+    content.ariaBusy = String(!version);
     let result;
     try {
       const page = await fetchPage();
       result = page.entries.length ? createPagedList(page, fetchPage) : createElement("p", "note", page.emptyText ?? emptyText);
+      if (!page.entries.length || page.isReplaceable) pollVersion(load, version);
     } catch (error) {
       result = createElement("p", error.code === "forbidden" ? "note" : "error", describeError(error));
+      if (error.code !== "forbidden") pollVersion(load);
     }
-    if (load === latestLoad) content.replaceChildren(result);
+    if (load !== latestLoad) return;
+    content.ariaBusy = "false";
+    // Replacing the same text would end the user's selection.
+    if (!version || content.textContent !== result.textContent) content.replaceChildren(result);
   };
-  section.querySelector(".refresh").addEventListener("click", loadList);
-  loadList();
-  return loadList;
+  const pollVersion = async (load, loadedVersion) => {
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    const version = document.hidden || load !== latestLoad ? loadedVersion : await fetchVersion().catch(() => loadedVersion);
+    if (load !== latestLoad) return;
+    if (version && version !== loadedVersion) loadList(version);
+    else pollVersion(load, version);
+  };
+  const reloadList = () => loadList();
+  section.querySelector(".refresh").addEventListener("click", reloadList);
+  reloadList();
+  return reloadList;
 }
 
 /** Returns `path` with those of `parameters` that have a value. */

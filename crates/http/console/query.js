@@ -8,7 +8,7 @@ import { createCaveatNotes, createVerdictBadge, explainResult } from "./policy.j
 
 export function describeRefusal(cause, minResponders) {
   return {
-    too_few_responders: `fewer than ${minResponders} members answered in time`,
+    too_few_responders: `fewer than ${minResponders} members could be counted; one that answers is left out if a cohort mate is late or absent, and not covered`,
     quorum_unreachable: "no majority of the aggregators answered in time",
     overloaded: "this node or the aggregators are overloaded",
   }[cause];
@@ -40,6 +40,7 @@ async function submitQuery(form) {
     const text = describeRefusal(answer.cause, answer.min_responders);
     return [createElement("p", "outcome", createBadge("neutral", "no verdict"), text), footer];
   }
+  if (answer.verdict !== "clear") document.dispatchEvent(new Event("flagged-query"));
   const errors = answer.identifiers
     .filter((entry) => entry.error)
     .map((entry) => markError(form, new ProblemError(entry.error)));

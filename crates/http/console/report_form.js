@@ -5,7 +5,7 @@ import { FieldError, callApi } from "./api.js";
 import { createElement, createOptions } from "./dom.js";
 import { clearResult, initializeForm, parseId } from "./forms.js";
 import { checkIdentifiers, initializeIdentifiers, readIdentifiers } from "./identifiers.js";
-import { announceReportChange, confirmQuestion, createOutcome, createReportDetails, getReportPath, watchReportChanges } from "./report_view.js";
+import { announceReportChange, confirmQuestion, createOutcome, createReportDetails, createStateBadge, getReportPath, watchReportChanges } from "./report_view.js";
 
 const form = document.getElementById("report-form");
 const fields = form.elements;
@@ -23,12 +23,20 @@ function formatLocalTime(time) {
   return new Date(date - date.getTimezoneOffset() * 60000).toISOString().slice(0, 16);
 }
 
+function describeSuspension(report) {
+  const values = report.suspended_identifiers?.map(({ value }) => value);
+  if (!values) return [];
+  const text = `A dispute suspends ${values.join(", ")}. Editing does not end that; decide the dispute instead.`;
+  return [createStateBadge(report), createElement("span", "", text)];
+}
+
 function setMode(newEditing) {
   [editing, hasDraft] = [newEditing, false];
   form.querySelector("h2").textContent = editing ? "Edit a report" : NEW_REPORT_TITLE;
   form.querySelector(".primary").textContent = editing ? "Save changes" : "Save report";
   fields.cancel.hidden = !editing;
-  fields.report_id.readOnly = fields.confirmed_at.required = Boolean(editing);
+  fields.report_id.readOnly = Boolean(editing);
+  form.querySelector(".suspension").replaceChildren(...(editing ? describeSuspension(editing.report) : []));
 }
 
 /** Fills the form with the current revision of a report. */
@@ -94,7 +102,9 @@ async function saveReport(report, typedTime) {
 }
 
 async function amendReport(report) {
-  const body = { ...report, confirmed_at: readTime("confirmed_at"), revision: editing.report.revision + 1 };
+  // A retry must repeat the default, or it would conflict with its first attempt.
+  const confirmedAt = readTime("confirmed_at") ?? (editing.defaultTime ??= new Date().toISOString());
+  const body = { ...report, confirmed_at: confirmedAt, revision: editing.report.revision + 1 };
   try {
     return { ...body, ...(await callApi("PUT", getReportPath(report.report_id), { body })) };
   } catch (error) {

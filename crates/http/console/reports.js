@@ -13,24 +13,58 @@ const SEARCH_PAGE_SIZE = 20;
 const RECENT_PAGE_SIZE = 10;
 const searchForm = document.getElementById("search-form");
 
-function createReportCard(report) {
-  const error = createElement("p", "error");
+/** Returns the present content of a report, or `null` if it is retracted. */
+function fetchReport(reportId) {
+  return callApi("GET", getReportPath(reportId)).catch((error) => {
+    if (error.code !== "report_retracted") throw error;
+    return null;
+  });
+}
+
+function createReportCard(listed) {
+  const reportId = listed.report_id;
+  const [badge, details, error] = [createElement("span", "state"), createElement("div"), createElement("p", "error")];
+  let shown;
+  const renderReport = (report) => {
+    shown = report;
+    badge.replaceChildren(createStateBadge(report));
+    details.replaceChildren(createReportDetails(report));
+  };
+  /** Asks again whenever the report has changed since the dialog showed it. Returns the outcome's text, unless the user cancels. */
+  const confirmAndRetract = async () => {
+    const report = await fetchReport(reportId);
+    if (!report) return "was already retracted, and its content is erased.";
+    const warning = report.revision === shown.revision ? "" : "This report has changed since you last saw it. This is its present content.";
+    renderReport(report);
+    const content = createElement("div", "list", createElement("p", "error", warning), createReportDetails(report));
+    if (!(await confirmRetraction([reportId], content))) return;
+    try {
+      await callApi("DELETE", addParameters(getReportPath(reportId), { revision: report.revision }));
+      return "is erased, and stops counting within 5 seconds.";
+    } catch (error) {
+      if (error.field !== "revision") throw error;
+    } finally {
+      announceReportChange(card, [reportId]);
+    }
+    return confirmAndRetract();
+  };
   const retractReport = async () => {
-    if (!(await confirmRetraction([report.report_id], createReportDetails(report)))) return;
-    await callApi("DELETE", getReportPath(report.report_id)).finally(() => announceReportChange(card, [report.report_id]));
-    card.replaceChildren(createOutcome("neutral", "Retracted", report.report_id, "is erased, and stops counting within 5 seconds."));
+    const text = await confirmAndRetract();
+    if (!text) return;
+    card.replaceChildren(createOutcome("neutral", "Retracted", reportId, text));
     card.tabIndex = -1;
     card.focus({ preventScroll: true });
   };
   const heading = createElement(
     "div",
     "actions",
-    createElement("code", "", report.report_id),
-    createStateBadge(report),
-    createButton("Edit", () => runAction(card, error, () => editReport(report.report_id))),
+    createElement("code", "", reportId),
+    badge,
+    createButton("Edit", () => runAction(card, error, () => editReport(reportId))),
     createButton("Retract…", () => runAction(card, error, retractReport)),
   );
-  const card = createElement("article", "entry report", heading, createReportDetails(report), error);
+  const card = createElement("article", "entry report", heading, details, error);
+  renderReport(listed);
   return card;
 }
 
@@ -79,6 +113,7 @@ export function initializeReportLists(schemas) {
   initializeIdentifiers(searchForm, ["report_id", ...schemas.Identifier.properties.type.enum]);
   initializeForm(searchForm, "Searching…", submitSearch);
   watchReportChanges(searchForm, () => clearResult(searchForm));
-  const loadRecent = initializeListSection("recent-reports", "No report has been saved.", fetchRecentPage);
+  const fetchIdentifierCount = async () => (await callApi("GET", "/v1/status")).store.identifier_count;
+  const loadRecent = initializeListSection("recent-reports", "No report has been saved.", fetchRecentPage, fetchIdentifierCount);
   watchReportChanges(document.getElementById("recent-reports"), loadRecent);
 }

@@ -28,7 +28,7 @@ async function fetchStatistics() {
     createOutcomeRow("False alarms", statistics.false_alarms, formatRate(statistics.false_alarm_rate, "hits with an outcome")),
     createOutcomeRow("Missed fraud", statistics.missed_fraud),
   ];
-  return { entries: [createTable(["Queries", "Count", "Share and amounts"], rows)] };
+  return { entries: [createTable(["Queries", "Count", "Share and amounts"], rows)], isReplaceable: true };
 }
 
 function describeOutcome(saved) {

@@ -233,10 +233,11 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
-    /// Retracts one report durably.
+    /// Retracts one report durably, unless `revision` is given and the saved report has another.
     fn retract_report(
         &self,
         _report_id: &str,
+        _revision: Option<u64>,
     ) -> impl Future<Output = Result<RetractOutcome, ReportError>> + Send {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
@@ -366,7 +367,7 @@ pub trait MemberBackend: NodeBackend + crate::DisputeBackend + crate::Statistics
     ) -> impl Future<Output = Result<(), ReportError>> + Send {
         async move {
             for report_id in report_ids {
-                self.retract_report(&report_id).await?;
+                self.retract_report(&report_id, None).await?;
             }
             Ok(())
         }
@@ -650,6 +651,8 @@ pub enum ReportError {
 /// What a retraction found.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RetractOutcome {
+    /// The report has another revision than the request names, and is unchanged.
+    Conflict,
     /// The report is retracted, by this request or an earlier one.
     Retracted,
     /// No report has the ID. The ID is now blocked, so that a delayed save cannot take effect.

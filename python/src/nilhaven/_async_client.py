@@ -238,9 +238,15 @@ class AsyncClient:
         request = Request("GET", path, decode_saved_report)
         return await self._execute(request)
 
-    async def retract_report(self, report_id: str) -> None:
-        """Retract a report and erase it. The ID cannot be used again, even if it had no report."""
+    async def retract_report(self, report_id: str, *, revision: int | None = None) -> None:
+        """Retract a report and erase it. The ID cannot be used again, even if it had no report.
+
+        With `revision`, a report that has another one stays, which raises `ProblemError` with
+        `report_id_conflict`.
+        """
         path = f"/v1/reports/{encode_path_segment('report_id', report_id)}"
+        if revision is not None:
+            path += f"?revision={revision:d}"
         await self._execute(Request("DELETE", path, decode_outcome))
 
     def list_reports(self) -> AsyncIterator[SavedReport]:

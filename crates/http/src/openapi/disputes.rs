@@ -72,6 +72,13 @@ pub(super) fn build_paths() -> Value {
     .with_field("parameters", parameters.into())
     .with_json(200, "One page, oldest first.", "IncomingDisputePage")
     .with_problems(&[InvalidRequest]);
+    let get_summary = Operation::new(
+        "getDisputeSummary",
+        "Learn whether a dispute waits for a decision",
+    )
+    .with_scope(Scope::Read)
+    .with_json(200, "The summary; it is not audited.", "DisputeSummary")
+    .with_problems(&[InvalidRequest]);
     let decide = Operation::new("decideDispute", "Suspend, uphold or retract the reports")
         .with_scope(Scope::Report)
         .with_body("DecisionRequest")
@@ -83,6 +90,7 @@ pub(super) fn build_paths() -> Value {
             "parameters": describe_path_id("dispute_id", "ReportId"),
             "get": get.build(),
         },
+        "/v1/dispute-summary": {"get": get_summary.build()},
         "/v1/incoming-disputes": {"get": list_incoming.build()},
         "/v1/incoming-disputes/{id}/decision": {
             "parameters": describe_path_id("id", "IncomingDisputeId"),
@@ -133,6 +141,9 @@ pub(super) fn build_schemas() -> Value {
         "DisputeRequest": describe_request(request, &["review_period_s"]),
         "DisputeCount": describe_object(count, &[]),
         "Dispute": describe_object(dispute, &[]),
+        "DisputeSummary": describe_object(json!({
+            "has_pending": describe_type("boolean", "Whether an incoming dispute is neither upheld nor retracted."),
+        }), &[]),
         "DisputePage": describe_page("Dispute"),
         "IncomingDisputeId": {"type": "string", "pattern": "^[0-9a-fA-F]{40}$"},
         "IncomingDispute": describe_object(incoming, &[]),

@@ -270,12 +270,17 @@ fn build_report_paths() -> Value {
         "The retraction is from a backup, so a store that is behind takes it.",
         json!({"type": "boolean"}),
     );
+    let revision = describe_parameter(
+        "revision",
+        "Retract only this revision. It excludes `restore`.",
+        json!({"type": "integer", "minimum": 1, "maximum": nilhaven_api::limits::MAX_REVISION}),
+    );
     let retract = Operation::new("retractReport", "Retract a report permanently")
-        .with_field("parameters", json!([restore]))
+        .with_field("parameters", json!([restore, revision]))
         .with_scope(Scope::Report)
         .with_json(200, "Retracted, now or before.", "ReportReceipt")
         .with_body_problems()
-        .with_problems(&[ReportNotFound, NotSaved]);
+        .with_problems(&[ReportNotFound, ReportIdConflict, NotSaved]);
     json!({
         "/v1/reports": {"post": save, "get": export.build()},
         "/v1/report-state": {"get": get_state.build()},

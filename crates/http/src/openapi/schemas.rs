@@ -428,6 +428,7 @@ fn build_status_schemas() -> Value {
         "answering": describe_type("boolean", "Whether the member is expected to answer."),
         "covered": describe_type("boolean", "Whether its holders can answer for the member."),
         "queries": allow_null(describe_enum(&forecasts)),
+        "members_counted": allow_null(describe_count("The members that the member's own verdicts would count.")),
         "absent_for_ms": allow_null(describe_count("Duration of the ongoing absence.")),
         "query_count": describe_count("The member's queries that this node has counted."),
     });

@@ -19,6 +19,7 @@ pub(super) enum DisputeRoute {
     OwnList,
     Own(String),
     IncomingList,
+    Summary,
     Decision(String),
 }
 
@@ -27,6 +28,7 @@ impl DisputeRoute {
         match path {
             "/v1/disputes" => Some(Self::OwnList),
             "/v1/incoming-disputes" => Some(Self::IncomingList),
+            "/v1/dispute-summary" => Some(Self::Summary),
             _ => match path.strip_prefix("/v1/disputes/") {
                 Some(segment) => Some(Self::Own(segment.to_owned())),
                 None => (path.strip_prefix("/v1/incoming-disputes/")?)
@@ -58,11 +60,22 @@ impl DisputeRoute {
                 let caller = authorize_read().await?;
                 list_incoming_disputes(backend, caller, request.uri()).await
             }
+            // It shows no report or identifier, so it needs no audit entry, and can be polled.
+            (Self::Summary, &Method::GET) => {
+                authorize_read().await?;
+                parse_parameters(request.uri(), [])?;
+                let pending = backend.list_incoming_disputes(None, 1, true).await?;
+                Ok(create_json_response(
+                    &serde_json::json!({"has_pending": !pending.is_empty()}),
+                ))
+            }
             (Self::Decision(segment), &Method::PUT) => {
                 decide_dispute(backend, authorizer, &segment, request).await
             }
             (Self::OwnList, _) => Ok(reject_method("GET, HEAD, POST")),
-            (Self::Own(_) | Self::IncomingList, _) => Ok(reject_method("GET, HEAD")),
+            (Self::Own(_) | Self::IncomingList | Self::Summary, _) => {
+                Ok(reject_method("GET, HEAD"))
+            }
             (Self::Decision(_), _) => Ok(reject_method("PUT")),
         }
     }

@@ -166,7 +166,6 @@ impl<B: MemberBackend> MemberRouter<B> {
                 let caller = authorizer
                     .authorize_with_empty_body(request, Access::Write(Scope::Report))
                     .await?;
-                parse_parameters(&uri, ["restore"])?;
                 self.reports.retract_report(caller, report_id?, &uri).await
             }
             (&Method::POST, "/v1/normalizations", _) => {

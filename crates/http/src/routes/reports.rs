@@ -11,7 +11,7 @@ use std::time::Instant;
 use hyper::{StatusCode, Uri};
 use nilhaven_api::limits::{
     MAX_BATCH_BODY_BYTES, MAX_BATCH_IDENTIFIERS, MAX_BATCH_REPORTS, MAX_BODY_BYTES,
-    MAX_PAGE_REPORTS,
+    MAX_PAGE_REPORTS, MAX_REVISION,
 };
 use nilhaven_api::{
     Allowance, ApprovalAction, AuditAction, DERIVED_ID_PREFIX, FIRST_REVISION, FieldError,
@@ -307,7 +307,12 @@ impl<B: MemberBackend> ReportRoutes<B> {
         report_id: String,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
+        let [_, revision] = parse_parameters(uri, ["restore", "revision"])?;
+        let revision = parse_integer("revision", revision, 1..=MAX_REVISION)?;
         let is_restore = parse_flag(uri, "restore")?;
+        if is_restore && revision.is_some() {
+            return Err(FieldError::new("revision", "must be absent with restore=true").into());
+        }
         if is_restore {
             caller
                 .check_restore_access_if_behind(&*self.backend)
@@ -324,12 +329,18 @@ impl<B: MemberBackend> ReportRoutes<B> {
                 .await?;
             RetractOutcome::Retracted
         } else {
-            self.backend.retract_report(&report_id).await?
+            self.backend.retract_report(&report_id, revision).await?
         };
         match outcome {
             RetractOutcome::Retracted => {
                 let outcome = ReportOutcome::Retracted;
                 Ok(create_json_response(&ReportReceipt { report_id, outcome }))
+            }
+            RetractOutcome::Conflict => {
+                let cause = "is not the saved report's revision, so the report is not retracted; read it again";
+                Err(FieldError::new("revision", cause)
+                    .with_code(ProblemCode::ReportIdConflict)
+                    .into())
             }
             RetractOutcome::NotFound => {
                 let cause = "no report has this ID; a later report with this ID will not count";

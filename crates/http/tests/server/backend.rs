@@ -292,7 +292,11 @@ impl MemberBackend for MockBackend {
         Ok(self.reports.lock().get(report_id).cloned())
     }
 
-    async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
+    async fn retract_report(
+        &self,
+        report_id: &str,
+        _revision: Option<u64>,
+    ) -> Result<RetractOutcome, ReportError> {
         self.report_error.lock().clone().map_or(Ok(()), Err)?;
         let mut saved = self.reports.lock();
         let state = ReportState::Retracted;

@@ -75,7 +75,12 @@ enum Action {
     /// Change a report's own level.
     SetLevel(SetLevelArgs),
     /// Retract a report and erase its content. Its ID cannot be used again.
-    Retract { report_id: String },
+    Retract {
+        report_id: String,
+        /// Only if the report still has this revision, which `report get` prints.
+        #[arg(long, value_name = "N")]
+        revision: Option<u64>,
+    },
     /// Retract and erase the reports that have expired.
     Purge {
         /// Only reports whose expiry is before this time, or `now`.
@@ -119,7 +124,13 @@ pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
             Some(Action::Purge { expired_before }) => {
                 return purge_reports(&client, expired_before, is_json).await;
             }
-            Some(Action::Retract { report_id }) => client.retract_report(&report_id).await?,
+            Some(Action::Retract {
+                report_id,
+                revision,
+            }) => match revision {
+                Some(revision) => client.retract_revision(&report_id, revision).await?,
+                None => client.retract_report(&report_id).await?,
+            },
             Some(Action::Amend(args)) => amend_report(&client, &args).await?,
             Some(Action::SetLevel(args)) => set_level(&client, args).await?,
             None => save_report(&client, args).await?,

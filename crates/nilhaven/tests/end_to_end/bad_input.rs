@@ -119,7 +119,7 @@ fn invalid_peers_are_logged_and_refused() {
         other_member.node_id(),
         other_member.store.listen.to_string(),
     );
-    let _foreign_replica = dial_as_member("nilhaven-store/6", store);
+    let _foreign_replica = dial_as_member("nilhaven-store/7", store);
     cluster.wait_for_log("m00-0", "member-5-node-2");
 
     let dialer = dial_as_member(WIRE_PROTOCOL, aggregator());

@@ -116,19 +116,17 @@ impl Node {
             .iter()
             .zip(&consortium.cohort_indices);
         let counts = self.read_availability(consortium).count_members(consortium);
-        let forecasts = counts
-            .into_iter()
-            .map(|count| match count.map(usize::from) {
-                None => QueryForecast::Refused,
-                Some(count) if count < consortium.counted_member_count => QueryForecast::Incomplete,
-                Some(_) => QueryForecast::Complete,
-            });
         members
-            .zip(forecasts)
-            .filter_map(|((member, &cohort_index), forecast)| {
-                Some((member, cohort_index?, forecast))
-            })
-            .map(|(member, cohort_index, forecast)| {
+            .zip(counts)
+            .filter_map(|((member, &cohort_index), count)| Some((member, cohort_index?, count)))
+            .map(|(member, cohort_index, count)| {
+                let forecast = match count.map(usize::from) {
+                    None => QueryForecast::Refused,
+                    Some(count) if count < consortium.counted_member_count => {
+                        QueryForecast::Incomplete
+                    }
+                    Some(_) => QueryForecast::Complete,
+                };
                 let state = self.driver.lock_node();
                 let coordinator = state.get_coordinator();
                 let health = coordinator.get_member_health(member.id, read_monotonic());
@@ -139,6 +137,7 @@ impl Node {
                     connected_nodes: health.linked_node_count as u8,
                     answering: health.is_answering(),
                     queries: (health.linked_node_count > 0).then_some(forecast),
+                    members_counted: count.filter(|_| health.linked_node_count > 0),
                     covered: self.standby.is_covered(member.id),
                     absent_for_ms: health.outage.map(|outage| outage / MILLISECOND),
                     query_count: coordinator

@@ -486,9 +486,17 @@ impl MemberBackend for Node {
         (self.store.change_levels(changes).await).map_err(convert_write_error)
     }
 
-    async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
+    async fn retract_report(
+        &self,
+        report_id: &str,
+        revision: Option<u64>,
+    ) -> Result<RetractOutcome, ReportError> {
         self.check_history_for_write(false).await?;
-        convert_retraction(self.store.retract_report(report_id).await)
+        let Some(revision) = revision else {
+            return convert_retraction(self.store.retract_report(report_id).await);
+        };
+        let result = self.store.retract_revision(report_id, revision).await;
+        (result.transpose()).map_or(Ok(RetractOutcome::Conflict), convert_retraction)
     }
 
     async fn restore_service_levels(

@@ -184,18 +184,29 @@ fn describe_verdict(trace: &QueryTrace, omitted_count: u16) -> String {
         "the aggregators' votes took longest",
     ];
     let longest = list_stage_times(trace).into_iter().zip(descriptions).max();
-    let cause = match (trace.get_vote_time(), longest) {
+    let fault = match trace.get_vote_time() {
         _ if trace.submission_count > 1 => {
-            "its first coordinator failed, and another took over".to_owned()
+            Some("its first coordinator failed, and another took over".to_owned())
         }
-        (Some(time), _) if time > MAX_VOTE_TIME => describe_slow_votes(Some(time)),
-        (_, Some((Some(_), description))) => description.to_owned(),
-        _ => "a sibling ran the query, and has the times of its stages".to_owned(),
+        Some(time) if time > MAX_VOTE_TIME => Some(describe_slow_votes(Some(time))),
+        _ => None,
     };
-    match omitted_count {
-        0 => cause,
-        _ => format!("the verdict is incomplete; {cause}"),
+    // A member cannot know which others answered, and the times of the stages do not explain an omission.
+    if omitted_count > 0 {
+        let omission = format!(
+            "the verdict is incomplete: it omits {omitted_count} of the members, because at least one was absent or late, \
+             and not covered, which also leaves out its cohort mates; an aggregator's operator can see which"
+        );
+        return [omission]
+            .into_iter()
+            .chain(fault)
+            .collect::<Vec<_>>()
+            .join("; ");
     }
+    fault.unwrap_or_else(|| match longest {
+        Some((Some(_), description)) => description.to_owned(),
+        _ => "a sibling ran the query, and has the times of its stages".to_owned(),
+    })
 }
 
 /// Returns the outcome as the client saw it, and its cause.
@@ -227,7 +238,8 @@ fn describe_outcome(trace: &QueryTrace) -> (&'static str, String) {
             ),
             Rejection::TooFewResponders => (
                 RefusalCause::TooFewResponders.as_str(),
-                "fewer than k members had answered the coordinator by the cut-off, or fewer than all with require_complete",
+                "fewer than k live members could be counted by the cut-off, or fewer than all with require_complete; \
+                 one that answers is left out if a cohort mate is late or absent, and not covered",
             ),
             Rejection::QuotaExceeded => (
                 ProblemCode::QuotaExceeded.as_str(),
@@ -249,6 +261,24 @@ fn describe_outcome(trace: &QueryTrace) -> (&'static str, String) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_incomplete_verdict_is_explained_by_an_absence_and_not_by_its_longest_stage() {
+        let trace = QueryTrace {
+            submission_count: 1,
+            evaluation_time: Some(1_000),
+            collection_time: Some(1_000),
+            opening_time: Some(2_500),
+            ..QueryTrace::new(QueryId([0; 16]))
+        };
+        assert_eq!(
+            describe_verdict(&trace, 0),
+            "the aggregators' votes took longest"
+        );
+        let detail = describe_verdict(&trace, 2);
+        assert!(detail.contains("omits 2 of the members, because at least one was absent or late"));
+        assert!(!detail.contains("took longest"), "{detail}");
+    }
 
     #[test]
     fn each_retry_joins_its_own_trace_and_keeps_the_outcome_that_the_client_got() {

@@ -273,6 +273,27 @@ impl Store {
         }
     }
 
+    /// Like [`Self::retract_report`], but returns `None` and changes nothing if the report has another revision.
+    pub async fn retract_revision(
+        &self,
+        report_id: &str,
+        revision: u64,
+    ) -> Result<Option<RetractOutcome>, StoreError> {
+        validate_report_id(report_id, 0)?;
+        let report_id = report_id.to_owned();
+        match self
+            .write_operation(Operation::RetractRevision {
+                report_id,
+                revision,
+            })
+            .await?
+        {
+            Outcome::Retract(outcome) => Ok(Some(outcome)),
+            Outcome::Save(SaveOutcome::Conflict) => Ok(None),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        }
+    }
+
     pub(crate) async fn write_operation(
         &self,
         operation: Operation,

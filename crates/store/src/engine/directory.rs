@@ -30,9 +30,9 @@ use super::encryption::RowCipher;
 use super::release_files::RELEASE_DIRECTORY;
 use super::rewritable::{find_current_version, get_version_path, list_versions};
 
-const FORMAT: &str = "nilhaven-store 5\n";
-/// Format 5 only adds kinds of rows and of log entries, so this one needs no conversion.
-const FORMAT_4: &str = "nilhaven-store 4\n";
+const FORMAT: &str = "nilhaven-store 6\n";
+/// Later formats only add kinds of rows and of log entries, so these need no conversion.
+const COMPATIBLE_FORMATS: [&str; 2] = ["nilhaven-store 4\n", "nilhaven-store 5\n"];
 /// Formats 1 to 3, which a start converts.
 const PLAINTEXT_FORMATS: [&str; 3] = [
     "nilhaven-store 1\n",
@@ -84,7 +84,7 @@ impl DataDirectory {
         };
         match fs::read(directory.path.join("FORMAT")) {
             Ok(format) if format == FORMAT.as_bytes() => directory.check_storage_keys()?,
-            Ok(format) if format == FORMAT_4.as_bytes() => {
+            Ok(format) if COMPATIBLE_FORMATS.map(str::as_bytes).contains(&&*format) => {
                 directory.check_storage_keys()?;
                 directory.write_file("FORMAT", FORMAT)?;
             }

@@ -104,6 +104,11 @@ pub(crate) fn select_copy_operations(
                     name,
                 )));
             }
+            // It must succeed in a store that lacks that revision.
+            (CopyContent::Operation, Operation::RetractRevision { report_id, .. }) => {
+                let report_id = report_id.clone();
+                selected.push(Operation::Retract { report_id });
+            }
             (CopyContent::Operation, _) => selected.push(operation.clone()),
             (CopyContent::Report, _) => {
                 if let ChangedRows::Report(report_id) = policy.changed_rows {

@@ -143,6 +143,11 @@ pub(crate) enum Operation {
     RestorePart(RestoredReport, RestoreId),
     /// Ends the restores of these backups, or with `None` of all.
     FinishRestores(Option<Vec<RestoreId>>),
+    /// Like [`Self::Retract`], but a saved report with another revision stays, which is a conflict.
+    RetractRevision {
+        report_id: String,
+        revision: u64,
+    },
 }
 
 impl Operation {
@@ -165,7 +170,9 @@ impl Operation {
                 restored.report.estimate_bytes() + 32
             }
             Self::Retract { report_id } => report_id.len() + 4,
-            Self::Purge { report_id, .. } => report_id.len() + 24,
+            Self::Purge { report_id, .. } | Self::RetractRevision { report_id, .. } => {
+                report_id.len() + 24
+            }
             Self::RestorePurge(purge) => purge.report_id.len() + 24,
             Self::ChangeLevel(change) => change.report_id.len() + 16,
             Self::Dispute(change) => change.estimate_bytes(),

@@ -224,6 +224,10 @@ impl<'a> Transaction<'a> {
             Operation::Retract { report_id } => {
                 self.retract_report(report_id).map(Outcome::Retract)
             }
+            Operation::RetractRevision {
+                report_id,
+                revision,
+            } => self.retract_revision(report_id, *revision),
             Operation::Purge {
                 report_id,
                 revision,

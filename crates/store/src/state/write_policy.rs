@@ -68,7 +68,9 @@ impl Operation {
                 let rows = Rows::Report(&report.content.report_id);
                 (Replicated, Copy::Report, rows)
             }
-            Self::Retract { report_id } | Self::Purge { report_id, .. } => {
+            Self::Retract { report_id }
+            | Self::RetractRevision { report_id, .. }
+            | Self::Purge { report_id, .. } => {
                 (Witnessed, Copy::Operation, Rows::Report(report_id))
             }
             Self::RestorePurge(purge) => {

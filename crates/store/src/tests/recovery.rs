@@ -376,7 +376,7 @@ fn dial_node_0(
             certificate_chain: config.certificate_chain,
             private_key: config.private_key,
             listen: None,
-            protocol: "nilhaven-store/6",
+            protocol: "nilhaven-store/7",
             secondary_protocol: None,
             trust: config.trust,
             faults: None,

@@ -120,6 +120,10 @@ const OPERATIONS: &[(&str, Source)] = &[
     ("Self::RestoreServiceLevel", SCORING),
     ("Self::Retokenize", UPGRADE),
     ("Self::Retract", Write(Retract)),
+    (
+        "Self::RetractRevision",
+        Exempt("only a condition on Retract, which the store's tests check"),
+    ),
     ("Self::Save", Write(Save)),
     ("Self::SetApproval", UPGRADE),
     ("Self::SetNormalizationVersion", UPGRADE),

@@ -19,7 +19,7 @@ use crate::types::generation_record::PreparedGeneration;
 use crate::types::log_ids::{LogId, LogPosition, RaftId, Vote};
 
 /// The ALPN name of the store's links.
-pub(crate) const PROTOCOL: &str = "nilhaven-store/6";
+pub(crate) const PROTOCOL: &str = "nilhaven-store/7";
 
 /// The encoded response to a [`Request`], whose type depends on the request.
 pub(crate) type Reply = Result<Bytes, Unavailability>;

@@ -78,6 +78,10 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
             },
         })),
         Operation::StartHistory,
+        Operation::RetractRevision {
+            report_id: "case-4".to_owned(),
+            revision: 3,
+        },
     ];
     let membership = Membership::new_with_defaults(vec![[raft_id].into()], []);
     let meta = SnapshotMeta {
@@ -235,14 +239,14 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn frames_match_the_version_6_fixture() {
+fn frames_match_the_version_7_fixture() {
     let lines: Vec<_> = encode_sample_frames().iter().map(hex::encode).collect();
     if std::env::var_os("UPDATE_FIXTURES").is_some() {
-        return std::fs::write("tests/fixtures/wire-v6.hex", lines.join("\n") + "\n").unwrap();
+        return std::fs::write("tests/fixtures/wire-v7.hex", lines.join("\n") + "\n").unwrap();
     }
     assert_eq!(
         lines.join("\n"),
-        include_str!("../../../tests/fixtures/wire-v6.hex").trim_end()
+        include_str!("../../../tests/fixtures/wire-v7.hex").trim_end()
     );
     for frame in encode_sample_frames() {
         assert_eq!(encode(&decode::<Frame>(&frame).unwrap()), frame);

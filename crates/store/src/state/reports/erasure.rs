@@ -82,6 +82,21 @@ impl Transaction<'_> {
         Ok(outcome)
     }
 
+    /// Applies [`crate::state::operations::Operation::RetractRevision`].
+    pub(crate) fn retract_revision(
+        &mut self,
+        report_id: &str,
+        revision: u64,
+    ) -> io::Result<Outcome> {
+        let saved = self
+            .read_record(report_id)?
+            .and_then(|record| record.report);
+        if saved.is_some_and(|report| report.content.revision != revision) {
+            return Ok(Outcome::Save(SaveOutcome::Conflict));
+        }
+        self.retract_report(report_id).map(Outcome::Retract)
+    }
+
     fn write_tombstone(&mut self, report_id: &str, tombstone: &Record) {
         (self.pending_rows).insert(create_report_key(report_id), Some(tombstone.encode()));
     }

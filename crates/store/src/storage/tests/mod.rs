@@ -28,6 +28,7 @@ mod service_floor;
 mod statistics;
 mod version_4;
 mod version_5;
+mod version_6;
 
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};

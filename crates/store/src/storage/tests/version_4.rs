@@ -103,7 +103,7 @@ async fn version_4_data_directory_opens() {
         .unwrap();
     // Release 0.6.0 must refuse the directory from now on, since it cannot read the new rows.
     let format = fs::read_to_string(directory.path().join("FORMAT")).unwrap();
-    assert_eq!(format, "nilhaven-store 5\n");
+    assert_eq!(format, "nilhaven-store 6\n");
     let entries = storage.log.try_get_log_entries(..).await.unwrap();
     assert_eq!(
         encode(&entries),

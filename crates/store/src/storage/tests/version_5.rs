@@ -1,6 +1,5 @@
 //! Pins data directory version 5 and the dispute pages of backup version 4: matched disputes and their links.
 
-use std::collections::BTreeMap;
 use std::fs;
 
 use nilhaven_api::Decision;
@@ -10,7 +9,6 @@ use tempfile::TempDir;
 
 use super::disputes::{Machine, NOW_MS, TOKEN, create_receipt};
 use super::formats::unpack_fixture;
-use super::version_4::pack_directory;
 use super::{apply_entries, open_storage};
 use crate::state::disputes::backup::BackupPosition;
 use crate::state::disputes::links::{Search, SearchProgress};
@@ -20,7 +18,7 @@ use crate::test_data::{create_entry, create_report};
 use crate::types::codec::{decode, encode};
 use crate::types::config::StoreOptions;
 
-/// A data directory that has logged and applied [`create_fixture_entries`]. `UPDATE_FIXTURES=1` rewrites it.
+/// A data directory that has logged and applied [`create_fixture_entries`].
 const FIXTURE_PATH: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
     "/tests/fixtures/data-directory-v5.postcard"
@@ -59,34 +57,8 @@ async fn create_fixture_entries() -> Vec<Entry> {
     vec![create_entry(0, Some(NOW_MS), operations.collect())]
 }
 
-async fn write_fixtures() {
-    let (directory, options) = (TempDir::new().unwrap(), StoreOptions::default());
-    // The second pass only trims the journals' preallocation.
-    for entries in [create_fixture_entries().await, Vec::new()] {
-        let mut storage = open_storage(directory.path(), &options).await.unwrap();
-        for entry in entries {
-            storage.log.append_and_sync(entry.clone()).await.unwrap();
-            apply_entries(&mut storage.machine, vec![entry])
-                .await
-                .unwrap();
-        }
-        let page =
-            (storage.machine.get_current().state).read_dispute_page(BackupPosition::default());
-        fs::write(PAGE_FIXTURE_PATH, encode(&page.unwrap().0)).unwrap();
-        drop(storage);
-        // The log's writer task closes its database once it runs.
-        tokio::task::yield_now().await;
-    }
-    let mut files = BTreeMap::new();
-    pack_directory(directory.path(), directory.path(), &mut files);
-    fs::write(FIXTURE_PATH, encode(&files)).unwrap();
-}
-
 #[tokio::test]
 async fn version_5_data_directory_and_its_dispute_page_open() {
-    if std::env::var_os("UPDATE_FIXTURES").is_some() {
-        write_fixtures().await;
-    }
     let directory = TempDir::new().unwrap();
     unpack_fixture(&fs::read(FIXTURE_PATH).unwrap(), directory.path());
     let mut storage = open_storage(directory.path(), &StoreOptions::default())

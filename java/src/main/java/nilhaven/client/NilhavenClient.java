@@ -190,9 +190,19 @@ public final class NilhavenClient implements AutoCloseable {
         return execute(Requests.forRetraction(reportId));
     }
 
-    /** See {@link #retractReport}. */
+    /** See {@link #retractReport(String)}. */
     public CompletableFuture<ReportOutcome> retractReportAsync(String reportId) {
         return executeAsync(Requests.forRetraction(reportId));
+    }
+
+    /** Retracts a report unless it has another {@code revision}, which is the problem {@code report_id_conflict}. */
+    public ReportOutcome retractReport(String reportId, long revision) {
+        return execute(Requests.forRetraction(reportId, revision));
+    }
+
+    /** See {@link #retractReport(String, long)}. */
+    public CompletableFuture<ReportOutcome> retractReportAsync(String reportId, long revision) {
+        return executeAsync(Requests.forRetraction(reportId, revision));
     }
 
     /** Returns the member's reports in the order of their IDs. The stream fetches one page at a time. */

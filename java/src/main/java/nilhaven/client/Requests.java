@@ -51,6 +51,11 @@ final class Requests {
         return Request.of("DELETE", "/v1/reports/" + encodeReportId(reportId), null, Responses::decodeOutcome);
     }
 
+    static Request<ReportOutcome> forRetraction(String reportId, long revision) {
+        String path = "/v1/reports/" + encodeReportId(reportId) + "?revision=" + revision;
+        return Request.of("DELETE", path, null, Responses::decodeOutcome);
+    }
+
     static Request<ReportPage> forExport(String after) {
         String parameters = after == null ? "" : "?after=" + percentEncode("after", after);
         return Request.of("GET", "/v1/reports" + parameters, null, Responses::decodePage);

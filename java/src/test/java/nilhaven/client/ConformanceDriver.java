@@ -53,7 +53,9 @@ public final class ConformanceDriver {
             case "change_level" -> client.changeLevel(createChange(fields));
             case "change_levels" -> client.changeLevels(fields.getList("levels", ConformanceDriver::createChange));
             case "get_report" -> describeReport(client.getReport(fields.getString("report_id")));
-            case "retract_report" -> client.retractReport(fields.getString("report_id"));
+            case "retract_report" -> fields.has("revision")
+                    ? client.retractReport(fields.getString("report_id"), fields.get("revision", Long.class))
+                    : client.retractReport(fields.getString("report_id"));
             case "list_reports" -> listIds(client.listReports());
             case "list_recent_reports" -> listIds(client.listRecentReports());
             case "search_reports" -> listIds(client.searchReports(Responses.decodeIdentifier(fields)));
