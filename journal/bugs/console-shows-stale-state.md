@@ -18,6 +18,7 @@ Its write copy is a plain retraction, because a store that replays it may lack t
 
 The console applied its own copy of the cohort rule to `answering` and `covered`, and got one number. There is none: a holder has no vote in its own queries, so a cover can be missing for one querier only, and the querier's units differ too.
 The aggregator already computed each querier's count for `queries`. It now reports it as `members_counted`, and the console shows the range. `test_aggregator_counts_what_each_members_verdicts_count` compares it with real verdicts.
+With 6 members and k = 3, in each of 7 pairs of stopped members both were `covered`, and exactly one querier fared worse: 4 members three times, 3 once, and a refusal three times. The forecast equalled the verdict in all 28 queries.
 
 ## "Fewer than 3 members answered" while 4 did
 

@@ -18,15 +18,16 @@ CLUSTER_OPTIONS = [
     "--members=6",
     "--nodes-per-member=3",
     "--aggregators=3",
-    "--min-responders=4",
 ]
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(tmp_path_factory, request):
+    """A module can set k in MIN_RESPONDERS."""
     directory = tmp_path_factory.mktemp("cluster")
     cluster_file = directory / "cluster.json"
     command = [os.environ["NILHAVEN_BINARY"], "cluster", "up", f"--dir={directory}"]
+    command.append(f"--min-responders={getattr(request.module, 'MIN_RESPONDERS', 4)}")
     with subprocess.Popen(command + CLUSTER_OPTIONS) as launcher:
         try:
             wait_until(

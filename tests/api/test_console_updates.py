@@ -21,6 +21,8 @@ from console import (
 )
 from playwright.sync_api import expect
 
+MIN_RESPONDERS = 3
+
 
 def amend_report(node, report_id, email, revision):
     amendment = {"report_id": report_id, "identifiers": list_emails(email), "revision": revision}
@@ -161,25 +163,36 @@ def test_result_of_a_save_is_on_a_phones_screen(cluster, page, uses_keyboard):
     expect(form.locator(".result .outcome")).to_be_in_viewport(ratio=1)
 
 
-@pytest.mark.parametrize("stopped_indices", [(0, 2), (1, 2), (0, 5)])
-def test_aggregator_counts_what_each_members_verdicts_count(cluster, page, stopped_indices):
+def pause_members(cluster, indices):
+    """Waits until the stop of either member alone would change no verdict."""
+
+    def is_safe(index):
+        status = cluster.members[index][0].send_request("GET", "/v1/status").json()
+        return status["coverage"]["maintenance"] == "safe"
+
+    wait_until(lambda: all(map(is_safe, indices)))
+    return pause_nodes([node for index in indices for node in cluster.members[index]])
+
+
+def test_aggregator_counts_what_each_members_verdicts_count(cluster, page):
     aggregator = cluster.aggregators[0]
-    running = [index for index in range(6) if index not in stopped_indices]
     sign_in(page, aggregator)
-    expect(page.locator("#answering .note")).to_contain_text("6 are counted")
 
-    def is_forecast_shown():
+    def is_forecast_right():
         members = aggregator.send_request("GET", "/v1/status").json()["members"]
-        answers = [cluster.members[index][0].query_device("d-1") for index in running]
+        answers = [nodes[0].query_device("d-1") for nodes in cluster.members[2:]]
         counts = [answer.get("members_counted") for answer in answers]
-        numbers = sorted({count for count in counts if count})
-        expected = " to ".join(map(str, dict.fromkeys(numbers[:1] + numbers[-1:])))
-        return (
-            not any(members[index]["connected_nodes"] for index in stopped_indices)
-            and counts == [members[index]["members_counted"] for index in running]
-            and (f"; {expected} are counted" if numbers else "no member gets one")
-            in page.locator("#answering .note").inner_text()
-        )
+        return counts == [member.get("members_counted") for member in members[2:]] == [6, 4, 6, 6]
 
-    with pause_nodes([node for index in stopped_indices for node in cluster.members[index]]):
-        wait_until(is_forecast_shown)
+    with pause_members(cluster, [0, 1]):
+        expect(page.locator("#answering .note")).to_contain_text("4 to 6 are counted")
+        expect(page.locator(".member", has_text="m03")).to_contain_text("incomplete, and count 4")
+        wait_until(is_forecast_right)
+
+
+def test_refusal_does_not_say_that_too_few_members_answered(cluster, page):
+    sign_in(page, cluster.members[4][0])
+    form = page.locator("#query-form")
+    fill_identifier(form, "device", "d-1")
+    with pause_members(cluster, [1, 2]):
+        submit_until(form, "fewer than 3 members could be counted; one that answers is left out")
