@@ -96,11 +96,11 @@ groups:
           summary: "{{ $labels.instance }} keeps rejecting the certificate of an HTTP client"
 
       - alert: NilhavenTlsReloadFailed
-        expr: nilhaven_http_tls_reload_failed == 1
+        expr: nilhaven_http_tls_reload_failed == 1 or nilhaven_node_certificate_reload_failed == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} still uses its previous HTTP certificate or revocation lists"
+          summary: "{{ $labels.instance }} cannot use a changed certificate, CA or revocation list"
 
       - alert: NilhavenPeersRejected
         expr: increase(nilhaven_transport_rejected_connections_total[2m]) > 0

@@ -215,6 +215,7 @@ tests:
       - {series: 'nilhaven_http_client_certificates_rejected_total{instance="often"}', values: 0+1x20}
       - {series: 'nilhaven_http_client_certificates_rejected_total{instance="once"}', values: 0x10 1x9}
       - {series: 'nilhaven_http_tls_reload_failed{instance="invalid"}', values: 1x20}
+      - {series: 'nilhaven_node_certificate_reload_failed{instance="renewed"}', values: 1x20}
       - {series: 'nilhaven_http_tls_reload_failed{instance="corrected"}', values: 1x10 0x9}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing", instance!=""})
@@ -222,6 +223,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="NilhavenClientCertificatesRejected", instance="often"}', value: 1}
           - {labels: '{alertname="NilhavenTlsReloadFailed", instance="invalid"}', value: 1}
+          - {labels: '{alertname="NilhavenTlsReloadFailed", instance="renewed"}', value: 1}
 
   - name: a few refusals at a low rate raise no alert
     interval: 1m

@@ -336,3 +336,14 @@ def test_certificate_is_loaded_once_it_becomes_valid(node, directory):
     run_openssl(directory, f"{CA_COMMAND} {options} -in renewed.csr -out renewed.pem")
     concatenate_files(directory, "server.pem", ["renewed.pem"])
     wait_until(lambda: fetch_server_certificate(node) == (directory / "renewed.pem").read_text())
+
+
+def test_failed_reload_of_the_node_certificate_has_a_metric(node, directory):
+    def has_value(expected):
+        text = requests.get(f"{node.url}/metrics", verify=directory / "ca.pem", timeout=30).text
+        return f"\nnilhaven_node_certificate_reload_failed {expected}\n" in text
+
+    with restore_file(node.config.parent / "keys/node.pem"):
+        (node.config.parent / "keys/node.pem").write_text("truncated")
+        wait_until(lambda: has_value(1))
+    wait_until(lambda: has_value(0))

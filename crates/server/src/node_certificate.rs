@@ -30,7 +30,7 @@ impl NodeCertificate {
     /// Runs for as long as the node does.
     pub(crate) async fn maintain(self, node: Arc<impl NodeBackend>) {
         let mut current = self.endpoints[0].get_certificate();
-        let (mut warning_due_at, mut last_error) = (Instant::now(), None);
+        let (mut warning_due_at, mut last_error) = (Instant::now(), None::<String>);
         loop {
             // One clock that is ahead must not reject a peer, so this is the earliest of them all.
             let wall_ms = i64::try_from(read_clocks().unix_ms).unwrap_or(i64::MAX);
@@ -41,6 +41,8 @@ impl NodeCertificate {
             let not_after = read_expiry_time(&current);
             metrics::gauge!("nilhaven_node_certificate_expiry_timestamp_seconds")
                 .set(not_after.as_second() as f64);
+            metrics::gauge!("nilhaven_node_certificate_reload_failed")
+                .set(u8::from(last_error.is_some()));
             if Instant::now() >= warning_due_at
                 && let Some(warning) = find_node_certificate_warning(not_after, Timestamp::now())
             {

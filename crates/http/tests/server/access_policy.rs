@@ -43,7 +43,7 @@ fn list_policies(is_behind: bool) -> Vec<Policy> {
     add_routes(&[Query, Read], &[], &["GET /v1/flagged-queries"], json!({}));
     add_routes(&[Read], &[], &[
         "GET /v1/reports/{report_id}", "POST /v1/report-searches", "GET /v1/statistics",
-        "GET /v1/disputes", "GET /v1/disputes/{dispute_id}", "GET /v1/incoming-disputes",
+        "GET /v1/disputes", "GET /v1/disputes/{dispute_id}", "GET /v1/incoming-disputes", "GET /v1/dispute-summary",
     ], json!({}));
     add_routes(&[Submit], &[], &[
         "POST /v1/reports", "POST /v1/reports/batch", "POST /v1/staged-batches", "POST /v1/staged-batches/commit",

@@ -70,7 +70,9 @@ const ROUTES: &[(&str, Source)] = &[
     ("searchReports", READ),
     ("setApproval", Write(GrantApproval)),
     ("setInjection", NODE_STATE),
+    ("setVariant", NODE_STATE),
     ("stageBatch", Write(StageBatch)),
+    ("startTrace", NODE_STATE),
     ("submitManifest", Procedure(ChangeMaxAge)),
 ];
 
