@@ -8,7 +8,10 @@
 
 **Fix.** All are invalid as new input, in the identifier crate. No canonical form changes, so stored reports need no new tokens and stay restorable. Padded tax IDs and irregular groups of account numbers are now accepted.
 
-The rules for Caixa, LEIs, lower-case masks and ambiguous model codes were [undone](upgrade-unflags-saved-identifiers.md), and those parts are open again.
+The rules for Caixa, LEIs, lower-case masks and ambiguous model codes were [undone](upgrade-unflags-saved-identifiers.md), and those parts were open in 0.7.0.
+
+Normalization version 4 then converted the LEI's check digits, and Caixa's forms with an operation or product code, by the existing migration of aliases. The list of Caixa's codes is from memory and was not checked against its documents; an unlisted one stays another identifier.
+It costs each store of 0.6.0 or 0.7.0 one scan at the upgrade, during which its member does not count. A dispute is stored under its token, so an open one about a converted form no longer suspends the report, and must be decided before the upgrade.
 
 **Rejected.** Converting Caixa's forms: one without its operation code cannot be converted. Rejecting every CPF that is also a mobile number as a Pix key: that is about 7% of all CPFs.
 

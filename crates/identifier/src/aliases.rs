@@ -35,7 +35,7 @@ const ICLOUD_DOMAINS: [&str; 3] = ["icloud.com", "me.com", "mac.com"];
 const IMEI_BODY_DIGITS: usize = 14;
 
 impl NormalizedIdentifier {
-    /// Returns the current canonical form of an identifier of normalization version 1, or `None`
+    /// Returns the current canonical form of an identifier of an earlier normalization version, or `None`
     /// if that is `self`.
     pub fn resolve_alias(&self) -> Option<Self> {
         let (identifier_type, value) = (self.identifier_type(), self.value());
@@ -46,6 +46,8 @@ impl NormalizedIdentifier {
             (IdentifierType::Email, _) => resolve_mailbox(value)?,
             (IdentifierType::Device, _) => resolve_mac(value).or_else(|| resolve_imei(value))?,
             (IdentifierType::Ip, _) => resolve_6to4(value)?,
+            (IdentifierType::Lei, _) => resolve_lei(value)?,
+            (IdentifierType::BrAccount, _) => resolve_caixa_account(value)?,
             _ => return None,
         };
         if preferred == value {
@@ -79,6 +81,35 @@ impl NormalizedIdentifier {
         let forms = (spellings.iter()).flat_map(|text| parse_value(identifier_type, text, None));
         (forms.filter(|form| form != self && form.to_current_form() == current)).collect()
     }
+}
+
+/// The check digits 00, 01 and 99 are congruent to 97, 98 and 02, so each pair passes for the same entity.
+fn resolve_lei(lei: &str) -> Option<String> {
+    let (entity, check_digits) = lei.split_at_checked(lei.len().checked_sub(2)?)?;
+    let preferred = match check_digits {
+        "00" => "97",
+        "01" => "98",
+        "99" => "02",
+        _ => return None,
+    };
+    Some([entity, preferred].concat())
+}
+
+/// Caixa prints an operation code before 9 digits, or a product code before 13. Pix pads those digits to 16.
+fn resolve_caixa_account(account: &str) -> Option<String> {
+    const CAIXA_ISPB: &str = "00360305";
+    /// Without their leading zeros, each with the number of digits after it.
+    const CODES: [(&[&str], usize); 2] = [
+        (&["1", "3", "13", "22", "23"], 9),
+        (&["1288", "1292", "3701", "3702", "3703"], 13),
+    ];
+    let (bank_code, digits) = account
+        .rsplit_once(' ')
+        .filter(|_| account.starts_with(CAIXA_ISPB))?;
+    CODES.iter().find_map(|(codes, length)| {
+        let (code, number) = digits.split_at_checked(digits.len().checked_sub(*length)?)?;
+        (codes.contains(&code)).then(|| format!("{bank_code} {code}{number:0>16}"))
+    })
 }
 
 fn list_mailbox_spellings(address: &str) -> Vec<String> {

@@ -41,7 +41,7 @@ pub use types::{IdentifierType, NormalizedIdentifier, UnknownIdentifierType};
 
 /// Version of the rules in this crate. It must increase, together with the version of the query
 /// protocol, whenever an accepted value gets different bytes.
-pub const NORMALIZATION_VERSION: u16 = 3;
+pub const NORMALIZATION_VERSION: u16 = 4;
 
 /// The versions under which a consortium may have been founded. Stores migrate to the last.
 pub const SUPPORTED_VERSIONS: std::ops::RangeInclusive<u16> = 1..=NORMALIZATION_VERSION;

@@ -1,7 +1,7 @@
-//! Values that have a further part, which must not give another identifier unnoticed.
+//! Values that have a further part or a second form, which must not give another identifier unnoticed.
 
 use nilhaven_identifier::{
-    IdentifierType::{UkAccount, UsAccount},
+    IdentifierType::{BrAccount, Lei, UkAccount, UsAccount},
     InvalidIdentifier::*,
     Rules, normalize,
 };
@@ -62,5 +62,43 @@ fn a_roll_number_is_part_of_a_uk_account() {
             Err(RollNumberLayout),
             "{value}"
         );
+    }
+}
+
+/// The last assertion is what lets a store migrate a report that version 3 saved.
+#[test]
+fn a_second_form_of_an_lei_or_an_account_at_caixa_is_converted() {
+    for (identifier_type, value, preferred) in [
+        (Lei, "9999000EXAMPLE005101", "9999000EXAMPLE005198"),
+        (
+            BrAccount,
+            "00360305 1234 01300048211-7",
+            "00360305 1234 00130000000000482117",
+        ),
+        (
+            BrAccount,
+            "00360305 1234 001.00048211-7",
+            "00360305 1234 00010000000000482117",
+        ),
+        (
+            BrAccount,
+            "00360305 1234 1288000751234567-8",
+            "00360305 1234 12880000007512345678",
+        ),
+    ] {
+        let expected = normalize(identifier_type, preferred, None).unwrap();
+        assert_eq!(expected.resolve_alias(), None);
+        assert_eq!(
+            normalize(identifier_type, value, None).as_ref(),
+            Ok(&expected),
+            "{value}"
+        );
+        let saved = Rules::Version1
+            .normalize(identifier_type, value, None)
+            .unwrap();
+        assert_eq!(saved.resolve_alias(), Some(expected));
+    }
+    for value in ["00000000 1234 13000482117", "00360305 1234 7512345678"] {
+        assert_eq!(normalize(BrAccount, value, None).unwrap().value(), value);
     }
 }

@@ -2,7 +2,7 @@
 //! and valid values that are rejected.
 
 use nilhaven_identifier::{
-    IdentifierType::{self, BrAccount, Device, Email, Lei, Phone},
+    IdentifierType::{self, BrAccount, Device, Email, Phone},
     normalize,
 };
 
@@ -30,18 +30,12 @@ fn known_issue_a_truncated_phone_number_is_accepted() {
 
 #[test]
 #[should_panic(expected = "is accepted as another identifier")]
-fn known_issue_an_account_at_caixa_has_several_forms() {
+fn known_issue_an_account_at_caixa_may_lack_its_operation_code() {
     assert_matches_or_rejected(
         BrAccount,
         "00360305 1234 00130000000000482117",
-        "00360305 1234 01300048211-7",
+        "00360305 1234 48211-7",
     );
-}
-
-#[test]
-#[should_panic(expected = "is accepted as another identifier")]
-fn known_issue_an_lei_has_two_pairs_of_check_digits() {
-    assert_matches_or_rejected(Lei, "9999000EXAMPLE005198", "9999000EXAMPLE005101");
 }
 
 #[test]
