@@ -354,3 +354,13 @@ fn a_comment_may_be_empty() {
     let content = "# Addresses\n# IP\tcount\n#\n198.51.100.71\t9\n####\n";
     assert_lines(content, &["198.51.100.71"], &[], &[1, 3, 5]);
 }
+
+/// Release 0.7.0 derived this ID with `--column` and `--time-zone`.
+#[test]
+fn a_mapping_gives_the_derived_id_of_the_same_options() {
+    let content = "Payee,When,channel\nP.1+x@gmail.com,2024-01-05 10:30:00,web\n";
+    let mapping = "time_zone = 'Asia/Tokyo'\ncolumns = { Payee = 'email', When = 'confirmed_at', channel = 'ignore' }";
+    let mut reader = open_reader(content, create_mapped_options(mapping)).unwrap();
+    let report = reader.next().unwrap().unwrap().unwrap().report;
+    assert_eq!(report.report_id, "import-924e2cb6b4dc65577dce4c94ead337fb");
+}

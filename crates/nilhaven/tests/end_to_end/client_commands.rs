@@ -267,7 +267,7 @@ fn a_statement_is_imported_only_after_a_choice_and_its_aliases_count_once() {
             "IBAN,Counterparty IBAN,Email\nDE89370400440532013000,NL91ABNA0417164300,{email}\n"
         );
         fs::write(directory.join("statement.csv"), content).unwrap();
-        reporter.assert_failure(import, "--column iban=\"Counterparty IBAN\"");
+        reporter.assert_failure(import, "need a decision: \"Counterparty IBAN\"");
         let output = (reporter.build_command(import))
             .args(["--column", "iban=Counterparty IBAN"])
             .env("NILHAVEN_TOKEN", token["token"].as_str().unwrap())
@@ -278,6 +278,37 @@ fn a_statement_is_imported_only_after_a_choice_and_its_aliases_count_once() {
     }
     querier.wait_for_score("iban:NL91ABNA0417164300", 1);
     querier.wait_for_score("iban:DE89370400440532013000", 0);
+}
+
+#[test]
+fn a_draft_mapping_is_read_only_once_it_is_edited() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [member, ..] = create_clis(&cluster, &directory);
+    let content = "email,status\na@example.org,confirmed\nb@example.org,false positive\n";
+    fs::write(directory.join("cases.csv"), content).unwrap();
+    let import = "import cases.csv --category other --confirmed-at 2024-01-05";
+    member.assert_failure(import, "--mapping cases.csv.mapping.toml");
+    let import = format!("{import} --mapping cases.csv.mapping.toml");
+    member.assert_failure(&import, "undecided: \"status\"");
+    let path = directory.join("cases.csv.mapping.toml");
+    let draft = fs::read_to_string(&path).unwrap();
+    let write_filter = |value: &str| {
+        let mapping = draft.replace("= \"?\"", &format!("= {{ keep = [{value:?}] }}"));
+        fs::write(&path, mapping).unwrap();
+    };
+    // A token that cannot save stops the import after its first checkpoint.
+    let created = member.run_for_json("token create reader --scope query");
+    let token = created["token"].as_str().unwrap();
+    let fingerprints = ["false positive", "confirmed", "confirmed"].map(|value| {
+        write_filter(value);
+        member.assert_failure(&format!("{import} --token {token}"), "resumes it");
+        let checkpoint = fs::read(directory.join("cases.csv.checkpoint")).unwrap();
+        serde_json::from_slice::<Value>(&checkpoint).unwrap()["fingerprint"].take()
+    });
+    assert_ne!(fingerprints[0], fingerprints[1]);
+    assert_eq!(fingerprints[1], fingerprints[2]);
+    let summary = member.run_for_json(&import);
+    assert_eq!([&summary["created"], &summary["filtered_rows"]], [1, 1]);
 }
 
 #[test]
