@@ -24,7 +24,8 @@ Keeping the cursor before every notice that is ahead was rejected on paper: one 
 | audit entries, and their write copies | dated early | the latest time, or none if there is no bound |
 | the start of a history after an accepted loss | disputes from just before it were not matched with restored reports | no time, so that all are |
 | whether an approval is a withdrawal | a withdrawal at an old store was acknowledged like a grant | the latest time |
-| tokens, certificates, approvals and single sign-on | they use the range | none |
+| client certificates | one that was issued since the cut got 503 | its period starts by the latest time |
+| tokens, approvals and single sign-on | they use the range | none |
 | purges and the deletion of old disputes | late | none |
 | compaction, sweeps and the scoring queue | a confirmation makes one run early | none |
 | statistics, query IDs and `confirmed_at` | they use the committee's clock | none |

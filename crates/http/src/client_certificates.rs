@@ -114,8 +114,11 @@ impl ClientVerifier {
         let verification = certificate.verify_chain(&self.trust.load());
         let periods = (verification.periods.as_ref())
             .map_err(|error| reject(&format!("is no longer trusted: {error}")))?;
+        // After a power cut, the earliest time precedes every certificate that has been issued since.
+        let start_times =
+            (now.find_period_start()).map_or(now, |time_ms| TimeRange::between(time_ms, time_ms));
         let check_period = |period: &CertificateValidity| {
-            let has_started = now.has_reached(period.not_before.as_millisecond());
+            let has_started = start_times.has_reached(period.not_before.as_millisecond());
             let has_expired = now.has_reached(period.not_after.as_millisecond());
             (has_started != Some(false) && has_expired != Some(true))
                 .then_some(has_started.is_some() && has_expired.is_some())

@@ -91,7 +91,8 @@ async fn each_request_checks_the_certificate_by_the_nodes_time_range() {
     let (node, ca) = start_node(ServerOptions::new(TOKEN)).await;
     let mut parameters = CertificateParams::default();
     parameters.not_after = rcgen::date_time_ymd(2200, 1, 1);
-    let expiry_ms = parameters.not_after.unix_timestamp() * 1000;
+    let [start_ms, expiry_ms] =
+        [parameters.not_before, parameters.not_after].map(|time| time.unix_timestamp() * 1000);
     let client = create_client(&node, &ca, &issue_identity(&ca, &parameters), TOKEN);
 
     let query: QueryRequest =
@@ -101,6 +102,9 @@ async fn each_request_checks_the_certificate_by_the_nodes_time_range() {
         (expiry_ms - 1, expiry_ms, true, false),
         (expiry_ms, i64::MAX, false, false),
         (0, 0, false, false),
+        (start_ms - 86_400_000, start_ms, true, true),
+        (start_ms - 86_400_001, start_ms, true, false),
+        (start_ms - 2, start_ms - 1, false, false),
     ] {
         *node.backend.time_range.lock() = Some(TimeRange::between(earliest_ms, latest_ms));
         let response = client.query(&query).await;

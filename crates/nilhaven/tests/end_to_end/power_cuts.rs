@@ -140,7 +140,7 @@ fn queries_and_saves_resume_with_the_same_levels_live_and_covered() {
     cluster.wait_for_holder_count(FLAGGER, 5);
     cluster.save_report(FLAGGER, "saved-meanwhile", &["saved-meanwhile"]);
 
-    // Its holders now know that midnight has passed, and it does not.
+    // Three of its holders now know that midnight has passed, and it does not.
     scenario.confirm_time(&MAJORITY[..3]);
     assert_eq!(scenario.query_device("expiring", 6), (1, true));
     cluster.kill_member("m02");

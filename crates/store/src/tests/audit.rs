@@ -309,3 +309,19 @@ async fn entry_is_not_backdated_while_the_time_is_in_doubt() {
         assert_eq!(time.map(|time| time.as_second() / 60), expected_minute);
     }
 }
+
+#[apply(simulated_test)]
+async fn withdrawal_at_a_store_that_is_behind_is_provisional_although_the_time_lags() {
+    let mut member = Member::start(1).await;
+    (set_approval(member.group.get_store(0), ApprovalAction::Export, FUTURE_S).await).unwrap();
+    member.publish_witness().await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let store = member.group.get_store(0);
+    super::clock_errors::set_time_in_doubt(store, Some(0), 0..=7_200_000);
+    let result = set_approval(store, ApprovalAction::Export, 7_200).await;
+    assert!(
+        matches!(result, Err(StoreError::ProvisionalWithdrawal)),
+        "{result:?}"
+    );
+}

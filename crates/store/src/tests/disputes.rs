@@ -23,6 +23,10 @@ async fn start_group() -> Group {
 }
 
 async fn receive_dispute(store: &Store, token_number: u64) -> NoticeId {
+    save_receipt(store, token_number, true).await
+}
+
+async fn save_receipt(store: &Store, token_number: u64, is_flagged: bool) -> NoticeId {
     let (token, key) = (
         create_token(token_number),
         SealingKey::generate(&mut rand::rng()),
@@ -39,7 +43,7 @@ async fn receive_dispute(store: &Store, token_number: u64) -> NoticeId {
     let receipt = Receipt {
         notice: offer.notice,
         received_at_ms: NOW_MS,
-        is_flagged: true,
+        is_flagged,
         may_vote: true,
         ballot: None,
     };
@@ -170,4 +174,20 @@ async fn ballot_of_a_failed_write_is_returned_only_after_the_write_gate_has_pass
     assert_eq!(freeze_ballot().await.unwrap(), stored_ballot);
     set_gate(false);
     assert_eq!(freeze_ballot().await.unwrap(), stored_ballot);
+}
+
+#[apply(simulated_test)]
+async fn dispute_from_before_a_loss_awaits_its_reports_although_the_time_lags() {
+    let mut member = super::history::Member::start(1).await;
+    save_with_retries(member.group.get_store(0), create_reports(0..1)).await;
+    member.publish_witness().await;
+    member.replace_disks(false);
+    (member.wait_for_error(nilhaven_store::HistoryError::Behind)).await;
+    let (store, lagging_ms) = (member.group.get_store(0), NOW_MS - 7_200_000);
+    super::clock_errors::set_time_in_doubt(store, Some(lagging_ms), lagging_ms..=NOW_MS);
+    assert!(store.accept_loss(None).await.unwrap());
+    super::harness::wait_until("the store is current", || store.check_history().is_ok()).await;
+    let id = save_receipt(store, 0, false).await;
+    let (notices, _) = store.list_redelivered_notices(None).await.unwrap();
+    assert!(notices.iter().map(|notice| notice.compute_id()).eq([id]));
 }
