@@ -7,7 +7,7 @@ use regex::Regex;
 
 use super::{
     ColumnMapping, Field, ReadOptions,
-    columns::{check_header, check_mappings, is_same_name, parse_field},
+    columns::{check_header, check_mappings, is_mapped, is_same_name, parse_field},
     csv_header::has_delimiter,
     device_format::{compile_pattern, is_name},
     harmless_columns::{Content, is_affirmative_status},
@@ -102,6 +102,9 @@ impl Survey {
         match column.field {
             _ if column.is_mapped => None,
             Some(_) if column.is_in_element() => None,
+            None if column.is_in_element() && is_mapped(&column.name, &options.columns) => Some(
+                "a field of the report cannot be in one of its identifiers; ignore it, or move it to the row",
+            ),
             Some(field) => self.find_doubt_in_field(column, field, options),
             None if column.unexpected_value.is_some() => {
                 Some("a value may be an identifier or a flag")
@@ -186,6 +189,9 @@ impl Survey {
         Some(match field {
             _ if self.header.is_some() && has_delimiter(&column.title) => {
                 "its name has another delimiter; check --delimiter"
+            }
+            _ if is_import && self.has_group_title && field.has_identifier_part() => {
+                "the row above the header may say whose it is"
             }
             Field::Type if !self.has_row_field(Field::Value) => "it has no value column beside it",
             Field::PixKeyType

@@ -264,7 +264,22 @@ fn add_columns(
         line,
         delimiter: layout.delimiter,
     });
+    let titles = Vec::from_iter(titles);
+    let has_repeated_name =
+        (1..layout.names.len()).any(|index| layout.names[..index].contains(&layout.names[index]));
+    survey.has_group_title = titles.last().is_some_and(|title| {
+        let is_aligned = title.cells.len() > 2 && title.cells.len() + 1 >= layout.header.len()
+            || has_repeated_name;
+        layout.options.header_line.is_none()
+            && title.line + 1 == line
+            && is_aligned
+            && !title.starts_with_label()
+            && !title.starts_with_comment()
+            && title.list_filled_cells().any(|(index, _)| index > 0)
+            && title.cells.iter().all(|cell| is_name(cell))
+    });
     survey.has_zone_title = titles
+        .iter()
         .map(|record| record.cells.join(" ").to_lowercase())
         .any(|text| {
             ["time", "zeit", "utc", "gmt"]

@@ -26,14 +26,11 @@ impl Record {
         static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
             compile_pattern(r"^[-+(']?([0-9][-.,() /]*){5,}$|^-?[0-9]+[.,][0-9]{2}$")
         });
-        let types = [
-            IdentifierType::Email,
-            IdentifierType::Iban,
-            IdentifierType::Ip,
-        ];
+        let types = [IdentifierType::Iban, IdentifierType::Ip];
         self.cells.iter().map(|cell| cell.trim()).any(|text| {
             NUMBER.is_match(text)
                 || DATE.is_match(text)
+                || text.trim_matches('@').contains('@') && !text.contains(' ')
                 || types
                     .iter()
                     .any(|own_type| normalize(*own_type, text, None).is_ok())

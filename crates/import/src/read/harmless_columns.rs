@@ -99,10 +99,14 @@ impl Content {
     }
 }
 
+/// Finds a yes, a no, or a verdict on the row, which shows that the column is used as a status.
 fn is_flag(text: &str) -> bool {
-    ["true", "false", "yes", "no", "y", "n", "victim"]
-        .iter()
-        .any(|flag| flag.eq_ignore_ascii_case(text))
+    static FLAG: LazyLock<Regex> = LazyLock::new(|| {
+        compile_pattern(
+            r"(?i)^(true|false|yes|no|y|n|victim|cleared|legitimate)$|false.?positive|not.?fraud",
+        )
+    });
+    FLAG.is_match(text)
 }
 
 /// Finds an email or UPI address, but not `Bar @ Home`.

@@ -421,10 +421,8 @@ impl ObjectMapper<'_> {
         const CAUSE: &str = "identifiers: expected an array of objects with type and value";
         for element in serde_json::from_str::<Vec<Object>>(array.get()).or(Err(CAUSE))? {
             let mut nested = self.map_object(&element, true);
-            let cause = nested
-                .get_value(Field::Value)
-                .is_none()
-                .then(|| CAUSE.to_owned());
+            let has_identifier = nested.cells.iter().any(|cell| cell.field.has_identifier());
+            let cause = (!has_identifier && nested.nested.is_empty()).then(|| CAUSE.to_owned());
             values.defect = values.defect.take().or(nested.defect.take()).or(cause);
             values.nested.append(&mut nested.nested);
             values.nested.push(nested);

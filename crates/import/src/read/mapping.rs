@@ -109,7 +109,10 @@ impl ReadOptions {
 
     /// Like [`Self::load_mapping`], for the content of a file.
     pub fn apply_mapping(&mut self, text: &str) -> Result<(), String> {
-        let file: MappingFile = toml::from_str(text).map_err(|error| error.to_string())?;
+        let file: MappingFile = toml::from_str(text).map_err(|error| match error.message().starts_with("unknown field") {
+            true => format!("{error}other settings are options, such as --date-order; columns belong under [columns]"),
+            false => error.to_string(),
+        })?;
         self.has_mapping_file = true;
         self.row_key = file.row_key;
         self.has_header = file.has_header;
@@ -164,6 +167,9 @@ impl ReadOptions {
 
     fn add_entry(&mut self, column: &str, value: Value) -> Result<(), String> {
         let entry = match value {
+            Value::String(text) if matches!(column, "time_zone" | "delimiter") && parse_field(&text).is_err() => {
+                return Err("expected a field; as a setting, it belongs above [columns]".into());
+            }
             Value::String(field) => ColumnEntry { field: Some(field), ..ColumnEntry::default() },
             Value::Table(table) => table.try_into().map_err(|error: toml::de::Error| {
                 format!("{}; write a name with a dot in quotes", error.message())

@@ -222,6 +222,18 @@ impl MappingDraft {
                     notes.push(list_examples(column));
                     UNDECIDED.to_owned()
                 }
+                // With an entry, the values of a later file would not be checked.
+                None if column.field.is_none()
+                    && !column.is_mapped
+                    && Field::from_name(&column.title).is_none() =>
+                {
+                    let _ = writeln!(
+                        entries,
+                        "# {} is ignored while its values are harmless.",
+                        quote_text(&column.name)
+                    );
+                    continue;
+                }
                 None => column
                     .field
                     .map_or("ignore".to_owned(), |field| field.to_string()),

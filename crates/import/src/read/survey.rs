@@ -135,6 +135,8 @@ pub(super) struct Survey {
     pub header: Option<HeaderPosition>,
     /// Whether a title above the header names a time zone.
     pub has_zone_title: bool,
+    /// Whether the row above the header may name groups of its columns.
+    pub has_group_title: bool,
     pub columns: Vec<Column>,
     /// The index in `columns` of each JSON path.
     indexes: HashMap<String, usize>,

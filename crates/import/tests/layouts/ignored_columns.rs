@@ -124,6 +124,7 @@ fn one_identifier_in_any_row_of_a_harmless_column_needs_a_decision() {
         ("customer_id", "+33612345678"),
         ("note", "mule@example.org"),
         ("note", "198.51.100.7"),
+        ("comment", "closed as a False Positive"),
         ("description", &format!("paid to {MULE_IBAN}")),
     ] {
         let last_row = [OWN_IBAN.to_owned(), value.to_owned()];

@@ -952,7 +952,9 @@ fn a_report_whose_other_cells_are_names_of_fields_is_not_the_header() {
 fn a_header_with_a_digit_below_a_title_is_not_a_report() {
     let content =
         "Case,Device,Network,Contact\nref,fingerprint_v2,ip,email\nc1,fp_8Kq2Wd41,,a@example.com\n";
-    assert_lines(content, &["a@example.com"], &[], &[1]);
+    assert_refusal(content, &[], "the header on line 2");
+    let options = create_options(&["ip=ip", "email=email"]);
+    assert_eq!(mappings::read_values(content, options), ["a@example.com"]);
     // Now the title has as many known names.
     assert_refusal(
         &content.replace(",ip,", ",net,"),

@@ -286,6 +286,37 @@ fn a_draft_has_the_columns_of_a_table_without_a_known_name() {
 }
 
 #[test]
+fn a_draft_leaves_a_harmless_column_to_be_checked_in_a_later_file() {
+    let format_file =
+        |payee, status| format!("email,payee,status,channel\na@example.org,{payee},{status},web\n");
+    let mapping = create_draft(&format_file("Bo", "confirmed"), &[])
+        .get_text()
+        .replace("= \"?\"", "= \"ignore\"");
+    let is_read = |payee, status| {
+        open_reader(format_file(payee, status), create_mapped_options(&mapping)).is_ok()
+    };
+    assert!(is_read("Bo", "confirmed"));
+    assert!(!is_read("Bo", "cleared") && !is_read("b@example.org", "confirmed"));
+}
+
+#[test]
+fn a_header_of_two_rows_needs_a_decision() {
+    for (header, expected) in [
+        ("Payer,,Payee,\nName,Email,Name,Email", &["#2", "#4"]),
+        (
+            "Victim,Victim,Suspect,Suspect\nName,Email,Note,Email address",
+            &["Email", "Email address"],
+        ),
+    ] {
+        let draft = create_draft(
+            &format!("{header}\nAl,a@example.org,Bo,b@example.org\n"),
+            &[],
+        );
+        assert_eq!(draft.list_undecided_columns(), expected);
+    }
+}
+
+#[test]
 fn a_mapping_file_hides_no_column_that_it_does_not_list() {
     let options = create_mapped_options("columns.Backup = 'email'");
     let error = open_reader("email,Backup\na@example.org,b@example.org\n", options).err();
@@ -297,6 +328,7 @@ fn a_mistake_in_a_mapping_is_named() {
     for (mapping, expected) in [
         ("columns.a = 'emial'", "unknown field \"emial\""),
         ("timezone = 'UTC'", "unknown field `timezone`"),
+        ("[columns]\ntime_zone = 'UTC'", "above [columns]"),
         ("time_zone = 'PST'", "several meanings"),
         ("columns.payee.iban = 'iban'", "in quotes"),
         ("columns.a = { skip = ['x'] }", "`keep`"),
