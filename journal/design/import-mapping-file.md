@@ -28,3 +28,29 @@
 | Also delete the search for the header, and the checks of damaged rows and of words as devices | The review counted them among its 2,724 lines. They only reject rows or stop, and about 50 tests of totals, titles and shifted cells depend on them. Without them each device list with IDs such as `4711` or `dev1` needs `--device-pattern`. Kept. |
 
 **A wrong guess.** The first version rejected Caixa's short forms and the LEI check digits 00 and 01. An existing test showed that this had been [tried and undone](../bugs/upgrade-unflags-saved-identifiers.md).
+
+A second one: the first draft had `"ignore"` for each harmless column. That would have ended the check of its values, so a status that is `confirmed` today and `cleared` tomorrow would have passed. Those columns are now comments.
+
+## Size
+
+The six files of column guesses (1,219 lines), the guess of volatile columns and the check of shifted device IDs are gone. The mapping file, its draft, the harmless names and the search for a table without known names are new.
+So `src/read` grew from 7,001 to 7,608 lines; the review's saving was not reached.
+
+## Checks
+
+- 300 generated files (CSV and JSON Lines, 1 to 3 of 7 types, aliases, roles, time zones) gave the same 9,000 reports and derived IDs under 0.7.0, under `--column`, and under `--mapping`.
+- Of 184 respellings of three samples, 120 gave the expected result, 57 were rejected, and 7 differed as their change requires. Release 0.7.0 had 117; the other three lack the amount in one row of a report.
+- A cluster of 0.7.0 with an LEI and an account at Caixa in their second forms was restarted under normalization version 4. Both forms were flagged, and a rerun and a restore of the old backup saved nothing new.
+
+Old and new alternated three times, on a shared machine with a load of 60 to 200 on 32 cores, so only CPU time is given: that of the command, in seconds. A row has two identifiers and three harmless columns.
+
+| Run | 0.7.0 | With the mapping file |
+|---|---|---|
+| `import --dry-run`, 10 rows | 0.03, 0.02, 0.02 | 0.02, 0.02, 0.02 |
+| `import --dry-run`, 1,000,000 CSV rows | 10.1, 10.9, 10.3 | 13.3, 12.3, 8.6 |
+| the same as JSON Lines | 32.0, 30.3, 30.4 | 32.7, 32.7, 31.5 |
+| `import`, 200,000 CSV rows | 2.2, 2.6, 2.3 | 2.9, 2.7, 3.0 |
+| `screen`, the same file | 7.7, 8.8, 7.8 | 9.5, 9.3, 8.7 |
+
+The medians are 7 to 28% higher. Every value of a harmless column is now checked, and each pass hashes the file; the two were not measured apart. The runs predate the check for verdicts in notes, which adds a pattern match to each such value.
+The commands' wall times overlapped: 7.0 to 10.8 s against 6.0 to 7.0 s for `import`, and 27 to 38 s against 29 to 40 s for `screen`.
