@@ -25,6 +25,9 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long after a run an aggregator may stay unreachable.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Collecting decisions costs the aggregators CPU time, so a run of up to this length collects them afterwards,
+/// unless they could expire first.
+const MAX_DEFERRED_COLLECTION_S: f64 = 300.0;
 
 /// What a proposal asks the acceptors to decide.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,7 +64,7 @@ pub struct Proposal {
 
 /// Returns the age at which a query's decision is collected during a run: after its last attempt can have been
 /// decided, unless it would expire first.
-pub(crate) fn get_collection_lag_us(workload: &Workload) -> u64 {
+fn get_collection_lag_us(workload: &Workload) -> u64 {
     let last_attempt_s =
         workload.queries.retry_after_ms[1] / 1e3 + 2.0 * REQUEST_TIMEOUT.as_secs_f64();
     convert_to_us(last_attempt_s.min(f64::from(workload.consortium.retention_s) / 2.0))
@@ -103,8 +106,19 @@ impl DecisionCollector {
         })
     }
 
-    /// Collects each decision once its query is `lag_us` old. Runs until it is dropped.
-    pub(crate) async fn collect_continuously(&self, clock: RunClock, lag_us: u64) -> Infallible {
+    /// Collects decisions as they age, if the run is long or an aggregator `may_lose_disk` unseen. It never returns.
+    pub(crate) async fn collect_during_run(
+        &self,
+        clock: RunClock,
+        workload: &Workload,
+        may_lose_disk: bool,
+    ) -> Infallible {
+        let retention_s = f64::from(workload.consortium.retention_s);
+        let max_length_s = MAX_DEFERRED_COLLECTION_S.min(retention_s - MAX_DEFERRED_COLLECTION_S);
+        if !may_lose_disk && workload.warmup_s + workload.duration_s <= max_length_s {
+            return std::future::pending().await;
+        }
+        let lag_us = get_collection_lag_us(workload);
         let follow_node = async |node: &NodeCursor| {
             loop {
                 let until_us = clock.get_time_us().saturating_sub(lag_us) / SLICE_US * SLICE_US;

@@ -128,6 +128,15 @@ impl Monitor {
 
     /// Waits until every node has once been ready, with its member covered. After `timeout`, it logs the others.
     pub async fn wait_until_covered(&self, timeout: Duration) {
+        self.wait_for_nodes(|_| true, timeout).await
+    }
+
+    /// Like [`Self::wait_until_covered`], for the nodes for which `is_awaited` holds.
+    pub(crate) async fn wait_for_nodes(
+        &self,
+        is_awaited: impl Fn(Target) -> bool,
+        timeout: Duration,
+    ) {
         let poll_node = async |(target, client): &(Target, NodeClient)| {
             let poll = async {
                 while !(client.fetch_json("/v1/status", STATUS_TIMEOUT).await)
@@ -139,7 +148,8 @@ impl Monitor {
             let result = tokio::time::timeout(timeout, poll).await;
             result.is_err().then_some(*target)
         };
-        let results = futures::future::join_all(self.nodes.iter().map(poll_node)).await;
+        let awaited = self.nodes.iter().filter(|node| is_awaited(node.0));
+        let results = futures::future::join_all(awaited.map(poll_node)).await;
         let nodes: Vec<Target> = results.into_iter().flatten().collect();
         if !nodes.is_empty() {
             tracing::warn!(

@@ -231,3 +231,27 @@ fn variants_take_turns_and_queries_around_a_change_count_for_none() {
         "{error}"
     );
 }
+
+#[test]
+fn rolling_restart_stops_every_node_once_and_never_two_of_one_organization_or_committee() {
+    let plan = EventPlan::new(&load_named("rolling-restart.toml", &[]).unwrap());
+    let mut nodes = Vec::from_iter(plan.events.iter().flat_map(|event| &event.nodes));
+    assert_eq!(nodes.len(), 40 * 3 + 5);
+    nodes.sort();
+    nodes.dedup();
+    assert_eq!(nodes.len(), 40 * 3 + 5);
+    for [event, next] in plan.events.array_windows() {
+        assert!(matches!(event.kind, EventKind::Stop { count: 1, .. }));
+        assert!(event.interval.end_us < next.interval.start_us);
+    }
+    assert_eq!(plan.iter_outages().count(), 0, "clients get no notice");
+    for (assignment, expected) in [
+        ("events.0.first_node=5", "expected 0 to 4"),
+        ("events.0.first_member=0", "not allowed"),
+        ("events.5.first_node=3", "expected 0 to 2"),
+        ("events.5.first_member=40", "expected 0 to 39"),
+    ] {
+        let error = load_named("rolling-restart.toml", &[assignment]).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use nilhaven_bench::workload::HistorySpec;
+use nilhaven_bench::workload::{EventPlan, HistorySpec, load_workload};
 use nilhaven_cluster::{ClusterError, ClusterSpec, Hosts, LocalCluster, NodeInfo, PreparedCluster};
+use nilhaven_manifest::NodeId;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -47,6 +48,10 @@ pub enum ClusterCommand {
         /// Run only this node of the host. May be repeated.
         #[arg(long = "node", value_name = "NAME")]
         nodes: Vec<String>,
+        /// Do not run the nodes of the members that this workload has down before warm-up. Unless they have run
+        /// before, their holders have no tables, and no verdict is complete.
+        #[arg(long, value_name = "FILE", conflicts_with = "nodes")]
+        without_down_members: Option<PathBuf>,
         #[command(flatten)]
         history: HistoryArgs,
     },
@@ -161,8 +166,23 @@ pub fn run_cluster(command: ClusterCommand) -> anyhow::Result<()> {
             dir,
             host,
             nodes,
+            without_down_members,
             history,
-        } => run_host_nodes(PreparedCluster::open(&dir)?, &host, &nodes, &history),
+        } => {
+            let workload = without_down_members
+                .map(|path| load_workload(&path, &[]))
+                .transpose()?;
+            let plan = workload.as_ref().map(EventPlan::new);
+            let down_members =
+                Vec::from_iter(plan.iter().flat_map(EventPlan::iter_initially_down_members));
+            run_host_nodes(
+                PreparedCluster::open(&dir)?,
+                &host,
+                &nodes,
+                &down_members,
+                &history,
+            )
+        }
     }
 }
 
@@ -202,6 +222,7 @@ fn run_host_nodes(
     prepared: PreparedCluster,
     host: &str,
     names: &[String],
+    down_members: &[u16],
     history: &HistoryArgs,
 ) -> anyhow::Result<()> {
     ensure!(
@@ -226,7 +247,8 @@ fn run_host_nodes(
     ensure!(node_count > 0, "the cluster has no node on host {host}");
     load_history(&prepared, history, is_selected)?;
     let mut signals = register_signals()?;
-    let cluster = prepared.start_selected(is_selected)?;
+    let is_down = |node: &NodeInfo| matches!(node.node_id, NodeId::Member { member, .. } if down_members.contains(&member.0));
+    let cluster = prepared.start_selected(|node| is_selected(node) && !is_down(node))?;
     for node in cluster.get_file().iter_nodes() {
         if let Some(pid) = node.pid {
             println!("Started {} as process {pid} at {}", node.name, node.url);

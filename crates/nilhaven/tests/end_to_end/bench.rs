@@ -20,7 +20,7 @@ const SHORT_RUN: &str = "--set duration_s=6 --set events=[]";
 /// Returns `nilhaven` with the words of `arguments`, to be run in `directory`. `WORKLOAD` stands for the file.
 fn build_in(directory: &Path, arguments: &str) -> Command {
     let words: Vec<&str> = arguments
-        .split(' ')
+        .split_whitespace()
         .map(|word| if word == "WORKLOAD" { WORKLOAD } else { word })
         .collect();
     let mut command = build_command(&words);
@@ -235,63 +235,134 @@ fn nodes_on_separate_machines_apply_the_scoring_delays() {
     assert!(summary["p50_ms"].as_f64().unwrap() >= 30.0);
 }
 
-/// Runs every step for separate machines on two loopback addresses, with `overrides` applied to the workload.
-fn run_separately(overrides: &str, prepare_options: &str) -> Value {
-    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
-    let ports = PortReservation::choose_range(2 * 6 * 3 + 2 * 2 * 3).unwrap();
-    let hosts = ["127.0.0.1", "127.0.0.2"];
-    fs::write(
-        directory.join("hosts.toml"),
-        format!("member_hosts = {hosts:?}\naggregator_hosts = {hosts:?}"),
-    )
-    .unwrap();
-    let inputs = format!("--workload WORKLOAD {overrides} --dir cluster");
-    let prepare = format!(
-        "bench prepare {inputs} --hosts hosts.toml --base-port {}",
-        ports.base_port
+#[test]
+fn shards_that_start_their_nodes_stop_a_member_once_it_is_covered() {
+    let cluster = SeparateCluster::prepare("", "");
+    let events = "[{kind='member_down',whole_run=true,members=1},{kind='stop',role='aggregator',count=1,at_s=1,duration_s=1}]";
+    let options = format!("--set duration_s=9 --set events={events} --set trace.sample_period=1");
+    let summary = cluster.run_shards(
+        &options,
+        HOSTS.map(|host| format!("--host {host} --start-nodes")),
     );
-    run_in(&directory, &(prepare + prepare_options));
-    let _launchers = hosts.map(|host| {
-        run_in(
-            &directory,
-            &format!("bench load --dir cluster --host {host}"),
-        );
-        BackgroundProcess::spawn(
-            build_in(
-                &directory,
-                &format!("cluster start --dir cluster --host {host}"),
-            )
-            .stdout(Stdio::null()),
-        )
-    });
-
-    let common = format!("{inputs} {SHORT_RUN} --shards 2");
-    let arguments = format!("bench collect {common} --listen 127.0.0.1:0 --json run.json");
-    let mut collector =
-        BackgroundProcess::spawn(build_in(&directory, &arguments).stderr(Stdio::piped()));
-    let mut log = BufReader::new(collector.0.stderr.take().unwrap())
-        .lines()
-        .map(Result::unwrap);
-    let address = log
-        .find_map(|line| Some(line.strip_prefix("waiting for 2 shards on ")?.to_owned()))
-        .unwrap();
-    let build_shard = |index: usize| {
-        build_in(
-            &directory,
-            &format!("bench shard {common} --index {index} --collector {address}"),
-        )
-    };
-
-    let error = run_failing(build_shard(0).args(["--set", "queries.rate=61"]));
-    assert!(error.contains("differ from the collector's"), "{error}");
-    for mut shard in [0, 1].map(|index| BackgroundProcess::spawn(&mut build_shard(index))) {
-        assert!(shard.0.wait().unwrap().success());
+    let last_second = &summary["timeline"][8];
+    assert!(last_second["mean_responders"].as_f64().unwrap() <= 5.0);
+    assert!(summary["mean_members_counted"].as_f64() > summary["mean_responders"].as_f64());
+    let table = &summary["time_table"];
+    assert_eq!(table["untraced_nodes"].as_array().unwrap().len(), 3 + 1);
+    assert_eq!(table["machines"].as_array().unwrap().len(), HOSTS.len());
+    for row in table["segments"].as_array().unwrap() {
+        assert!(row["means"][0].is_f64(), "no typical query has {row}");
     }
-    let log: Vec<String> = log.collect();
-    assert!(collector.0.wait().unwrap().success(), "{}", log.join("\n"));
-    let summary = read_json(&directory.join("run.json"));
-    assert_checked_run(&summary);
-    assert_injection_route_is_disabled(&ClusterFile::load(&directory.join("cluster")).unwrap());
+}
+
+#[test]
+fn collector_does_not_wait_for_a_member_that_is_never_started() {
+    let cluster = SeparateCluster::prepare("", "");
+    let events = "events=[{kind='member_down',whole_run=true,members=1}]";
+    let workload = format!("extends = {WORKLOAD:?}\n{events}");
+    fs::write(cluster.directory.join("down.toml"), workload).unwrap();
+    let _launchers = cluster.start_nodes(" --without-down-members down.toml");
+    let options = format!("--set duration_s=6 --set {events}");
+    let summary = cluster.run_shards(&options, HOSTS.map(|host| format!("--host {host}")));
+    assert!(summary["mean_members_counted"].as_f64().unwrap() <= 5.0);
+    assert_eq!(
+        summary["time_table"]["untraced_nodes"]
+            .as_array()
+            .unwrap()
+            .len(),
+        3
+    );
+}
+
+const HOSTS: [&str; 2] = ["127.0.0.1", "127.0.0.2"];
+
+/// A cluster for separate machines, on two loopback addresses.
+struct SeparateCluster {
+    directory: TestDirectory,
+    /// The options that name its workload and its directory.
+    inputs: String,
+    _reservations: (ClusterSlot, PortReservation),
+}
+
+impl SeparateCluster {
+    fn prepare(overrides: &str, prepare_options: &str) -> Self {
+        let (slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+        let ports = PortReservation::choose_range(2 * 6 * 3 + 2 * 2 * 3).unwrap();
+        let hosts = format!("member_hosts = {HOSTS:?}\naggregator_hosts = {HOSTS:?}");
+        fs::write(directory.join("hosts.toml"), hosts).unwrap();
+        let inputs = format!("--workload WORKLOAD {overrides} --dir cluster");
+        let prepare = format!(
+            "bench prepare {inputs} --hosts hosts.toml --base-port {}",
+            ports.base_port
+        );
+        run_in(&directory, &(prepare + prepare_options));
+        Self {
+            directory,
+            inputs,
+            _reservations: (slot, ports),
+        }
+    }
+
+    fn start_nodes(&self, options: &str) -> [BackgroundProcess; 2] {
+        HOSTS.map(|host| {
+            run_in(
+                &self.directory,
+                &format!("bench load --dir cluster --host {host}"),
+            );
+            let start = format!("cluster start --dir cluster --host {host}{options}");
+            BackgroundProcess::spawn(build_in(&self.directory, &start).stdout(Stdio::null()))
+        })
+    }
+
+    /// Runs the collector and two shards with `options`, each shard also with its own. Returns the summary.
+    fn run_shards(&self, options: &str, shard_options: [String; 2]) -> Value {
+        let common = format!("{} {options}", self.inputs);
+        let arguments = format!(
+            "bench collect {common} --listen 127.0.0.1:0 --ready-timeout-s 100000 --json run.json"
+        );
+        let mut collector =
+            BackgroundProcess::spawn(build_in(&self.directory, &arguments).stderr(Stdio::piped()));
+        let mut log = BufReader::new(collector.0.stderr.take().unwrap())
+            .lines()
+            .map(Result::unwrap);
+        let address = log
+            .find_map(|line| Some(line.strip_prefix("waiting for 2 shards on ")?.to_owned()))
+            .unwrap();
+        let build_shard = |own_options: &str| {
+            build_in(
+                &self.directory,
+                &format!("bench shard {common} {own_options} --collector {address}"),
+            )
+        };
+
+        let other_workload =
+            shard_options[0].replace("--start-nodes", "") + " --set queries.rate=61";
+        let error = run_failing(&mut build_shard(&other_workload));
+        assert!(error.contains("differ from the collector's"), "{error}");
+        for mut shard in
+            shard_options.map(|options| BackgroundProcess::spawn(&mut build_shard(&options)))
+        {
+            assert!(shard.0.wait().unwrap().success());
+        }
+        let log: Vec<String> = log.collect();
+        assert!(collector.0.wait().unwrap().success(), "{}", log.join("\n"));
+        let summary = read_json(&self.directory.join("run.json"));
+        assert_checked_run(&summary);
+        summary
+    }
+}
+
+/// Runs every step for separate machines by itself, with `overrides` applied to the workload.
+fn run_separately(overrides: &str, prepare_options: &str) -> Value {
+    let cluster = SeparateCluster::prepare(overrides, prepare_options);
+    let _launchers = cluster.start_nodes("");
+    let summary = cluster.run_shards(
+        &format!("{SHORT_RUN} --shards 2"),
+        [0, 1].map(|index| format!("--index {index}")),
+    );
+    assert_injection_route_is_disabled(
+        &ClusterFile::load(&cluster.directory.join("cluster")).unwrap(),
+    );
     summary
 }
 

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::thread;
 
-use super::LoadOptions;
 use crate::workload::{Arrival, Traffic};
 
 /// Requests per second for one thread. It keeps the thread under half busy, and gives each wake-up ten requests.
@@ -33,18 +32,25 @@ impl Assignment {
 ///
 /// The members' queries are concatenated and cut into equal ranges, so that few members need connections from
 /// several threads.
-pub(super) fn assign_requests(traffic: &Traffic, options: LoadOptions) -> Vec<Assignment> {
-    let shards = traffic.partition_members(options.shard_count);
-    let estimate_member_count = |(shard, member): (&Option<usize>, u16)| {
-        if *shard != Some(options.shard_index) {
+pub(super) fn assign_requests(
+    traffic: &Traffic,
+    is_included: &[bool],
+    thread_count: Option<usize>,
+) -> Vec<Assignment> {
+    let estimate_member_count = |(&is_included, member): (&bool, u16)| {
+        if !is_included {
             return 0;
         }
         // At least 1, so that a member without queries gets a thread for its reports.
         traffic.estimate_query_count(|other| other == member) as u64 + 1
     };
-    let counts: Vec<u64> = shards.iter().zip(0..).map(estimate_member_count).collect();
+    let counts: Vec<u64> = is_included
+        .iter()
+        .zip(0..)
+        .map(estimate_member_count)
+        .collect();
     let total: u64 = counts.iter().sum();
-    let thread_count = options.thread_count.unwrap_or_else(|| {
+    let thread_count = thread_count.unwrap_or_else(|| {
         let share = (total as f64 / traffic.estimate_query_count(|_| true)).min(1.0);
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         ((share * traffic.estimate_peak_rate() / RATE_PER_THREAD).ceil() as usize)
@@ -70,6 +76,7 @@ pub(super) fn assign_requests(traffic: &Traffic, options: LoadOptions) -> Vec<As
 mod tests {
     use std::path::Path;
 
+    use crate::LoadOptions;
     use crate::workload::load_workload;
 
     use super::*;
@@ -87,13 +94,7 @@ mod tests {
             load_workload(&path, &overrides.map(String::from)).unwrap(),
             0,
         );
-        let threads = assign_requests(
-            &traffic,
-            LoadOptions {
-                thread_count: Some(16),
-                ..LoadOptions::default()
-            },
-        );
+        let threads = assign_requests(&traffic, &[true; 40], Some(16));
         for thread in threads {
             let arrivals = traffic.iter_arrivals(0);
             let query_count = arrivals
@@ -117,7 +118,11 @@ mod tests {
                     shard_count,
                     ..LoadOptions::default()
                 };
-                assign_requests(&traffic, options)
+                assign_requests(
+                    &traffic,
+                    &options.select_members(&traffic),
+                    options.thread_count,
+                )
             };
             let threads: Vec<_> = (0..shard_count).flat_map(assign_shard).collect();
             for arrival in &arrivals {

@@ -53,6 +53,16 @@ impl Default for LoadOptions {
     }
 }
 
+impl LoadOptions {
+    /// Returns for each member whether it is in this shard's group.
+    pub(crate) fn select_members(&self, traffic: &Traffic) -> Vec<bool> {
+        let groups = traffic.partition_members(self.shard_count).into_iter();
+        groups
+            .map(|group| group == Some(self.shard_index))
+            .collect()
+    }
+}
+
 /// The state that one thread's tasks share.
 struct Worker {
     traffic: Arc<Traffic>,
@@ -72,12 +82,36 @@ struct Worker {
 pub fn run_load(
     traffic: &Arc<Traffic>,
     deployment: &Deployment,
-    (clock, query_ids): (RunClock, QueryIds),
+    run: (RunClock, QueryIds),
     reference_unix_day: u32,
     options: LoadOptions,
 ) -> Result<LoadRecord, BenchError> {
+    let is_included = options.select_members(traffic);
+    run_load_of_members(
+        traffic,
+        deployment,
+        run,
+        reference_unix_day,
+        options,
+        &is_included,
+    )
+}
+
+/// Like [`run_load`], for the members for which `is_included` holds.
+pub(crate) fn run_load_of_members(
+    traffic: &Arc<Traffic>,
+    deployment: &Deployment,
+    (clock, query_ids): (RunClock, QueryIds),
+    reference_unix_day: u32,
+    options: LoadOptions,
+    is_included: &[bool],
+) -> Result<LoadRecord, BenchError> {
+    if !is_included.contains(&true) {
+        clock.block_until(traffic.workload.get_measured_interval().end_us);
+        return Ok(LoadRecord::default());
+    }
     let mut workers = Vec::new();
-    for assignment in assign_requests(traffic, options) {
+    for assignment in assign_requests(traffic, is_included, options.thread_count) {
         workers.push(Arc::new(Worker {
             traffic: traffic.clone(),
             clock,

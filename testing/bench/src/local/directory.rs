@@ -54,8 +54,8 @@ impl BenchDirectory {
         })
     }
 
-    pub(super) fn get_old_disk_path(&self, node_name: &str) -> PathBuf {
-        self.path.join("old-disks").join(node_name)
+    pub(super) fn get_old_disks_path(&self) -> PathBuf {
+        self.path.join("old-disks")
     }
 
     /// Returns the cluster of `workload`, with nothing but the history in its data directories.

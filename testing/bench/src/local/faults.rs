@@ -1,4 +1,4 @@
-//! Applies a workload's faults to a local cluster.
+//! Applies a workload's faults to the nodes on this machine.
 //!
 //! Each affected node has a thread that moves it to the state that the active events call for, so overlapping events
 //! compose, and a slow restart of one node delays no other.
@@ -12,12 +12,11 @@ use http::Method;
 use nilhaven_api::Injection;
 use nilhaven_cluster::{LocalCluster, NodeInfo};
 
-use super::directory::BenchDirectory;
 use super::disk::{copy_directory, remove_directory};
 use crate::client::{HttpVersion, NodeClient, Request};
 use crate::decisions::DecisionCollector;
 use crate::deployment::convert_to_target;
-use crate::workload::{Direction, Disk, EventKind, EventPlan, Interval, PlannedEvent, Target};
+use crate::workload::{Direction, Disk, EventKind, Interval, PlannedEvent, Target};
 use crate::{BenchError, Deployment, RunClock, create_runtime};
 
 /// How long a node may take to accept an injection, which includes its start after a kill.
@@ -25,10 +24,21 @@ const INJECTION_TIMEOUT: Duration = Duration::from_secs(60);
 const INJECTION_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// What the faults did.
-#[derive(Default)]
-pub(super) struct FaultRecord {
-    pub(super) downtime: Vec<(Target, Interval)>,
-    pub(super) failures: Vec<String>,
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct FaultRecord {
+    pub downtime: Vec<(Target, Interval)>,
+    pub failures: Vec<String>,
+}
+
+impl FaultRecord {
+    /// Counts each node of `cluster` that has exited by itself as a failure, and starts it again.
+    pub fn restart_exited_nodes(&mut self, cluster: &LocalCluster) -> Result<(), BenchError> {
+        for (name, status) in cluster.reap_exited_nodes() {
+            (self.failures).push(format!("node {name} exited by itself ({status})"));
+            cluster.start_node(&name)?;
+        }
+        Ok(())
+    }
 }
 
 /// The combined effect of the events that are active on one node.
@@ -50,7 +60,7 @@ impl NodeState {
             .filter(|event| event.interval.contains(time_us))
         {
             match event.kind {
-                EventKind::MemberDown { .. } => state.is_down = true,
+                EventKind::MemberDown { .. } | EventKind::Stop { .. } => state.is_down = true,
                 EventKind::Kill { disk, .. } => {
                     (state.is_down, state.is_killed) = (true, true);
                     state.disk = if disk == Disk::Intact {
@@ -97,7 +107,7 @@ impl NodeState {
     }
 }
 
-pub(super) struct FaultDriver<'a> {
+pub(crate) struct FaultDriver<'a> {
     nodes: Vec<NodeDriver<'a>>,
 }
 
@@ -111,19 +121,21 @@ struct NodeDriver<'a> {
 }
 
 impl<'a> FaultDriver<'a> {
-    /// Also copies the disks that the plan restores.
-    pub(super) fn new(
+    /// Drives the running nodes of `cluster`, and copies the disks that `events` restore. Only those that
+    /// replace a disk need `spare_root`.
+    pub(crate) fn new(
         cluster: &'a LocalCluster,
         deployment: &Deployment,
-        plan: &'a EventPlan,
-        directory: &BenchDirectory,
+        events: &[&'a PlannedEvent],
+        spare_root: Option<PathBuf>,
     ) -> Result<Self, BenchError> {
         let mut nodes = Vec::new();
-        for info in cluster.get_prepared().file.iter_nodes() {
+        let infos = cluster.get_prepared().file.iter_nodes();
+        for info in infos.filter(|info| cluster.get_pid(&info.name).is_some()) {
             let target = convert_to_target(info);
-            let events: Vec<_> = plan
-                .events
+            let events: Vec<_> = events
                 .iter()
+                .copied()
                 .filter(|event| event.kind.is_fault() && event.nodes.contains(&target))
                 .collect();
             let Some(endpoint) = deployment
@@ -137,7 +149,7 @@ impl<'a> FaultDriver<'a> {
                 info,
                 client: NodeClient::new(endpoint, HttpVersion::Http2)?,
                 events,
-                spare_directory: directory.get_old_disk_path(&info.name),
+                spare_directory: spare_root.clone().unwrap_or_default().join(&info.name),
             };
             node.copy_old_disks()?;
             nodes.push(node);
@@ -146,7 +158,7 @@ impl<'a> FaultDriver<'a> {
     }
 
     /// Returns when every event has ended.
-    pub(super) fn apply_plan(&self, clock: RunClock) -> FaultRecord {
+    pub(crate) fn apply_plan(&self, clock: RunClock) -> FaultRecord {
         let mut record = FaultRecord::default();
         thread::scope(|scope| {
             let threads: Vec<_> = self

@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use nilhaven_cluster::LocalCluster;
 
 use self::directory::BenchDirectory;
-use self::faults::FaultDriver;
-use crate::decisions::{DecisionCollector, get_collection_lag_us};
+pub(crate) use self::faults::{FaultDriver, FaultRecord};
+use crate::decisions::DecisionCollector;
 use crate::workload::{Traffic, Workload};
 use crate::{
     BenchError, Deployment, LoadOptions, LoadRecord, Monitor, NodeRecord, QueryIds, Rules,
@@ -26,9 +26,6 @@ const READY_TIMEOUT: Duration = Duration::from_secs(300);
 const COVERAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Time for the threads to start, and for faults that last the whole run to be applied.
 const START_DELAY: Duration = Duration::from_millis(300);
-/// Collecting decisions costs the aggregators CPU time, so a run of up to this length collects them afterwards,
-/// unless they could expire first.
-const MAX_DEFERRED_COLLECTION_S: f64 = 300.0;
 
 /// A running cluster with its history loaded. Dropping it stops the nodes.
 pub struct LocalBench {
@@ -82,8 +79,8 @@ impl LocalBench {
         let faults = FaultDriver::new(
             &self.cluster,
             &self.deployment,
-            &traffic.plan,
-            &self.directory,
+            &Vec::from_iter(&traffic.plan.events),
+            Some(self.directory.get_old_disks_path()),
         )?;
         let runtime = create_runtime()?;
         let monitor = Monitor::new(&self.deployment)?;
@@ -93,7 +90,7 @@ impl LocalBench {
         let (clock, query_ids) = RunClock::start_after(START_DELAY);
         let collector = DecisionCollector::new(&self.deployment.aggregators, query_ids)?;
 
-        let (observed, fault_record) = thread::scope(|scope| {
+        let (observed, mut fault_record) = thread::scope(|scope| {
             let fault_thread = scope.spawn(|| faults.apply_plan(clock));
             let observed = runtime.block_on(self.observe_load(
                 &traffic,
@@ -110,13 +107,8 @@ impl LocalBench {
         faults.collect_replaced_disks(&collector)?;
         faults.remove_replaced_disks()?;
         let (mut load, mut nodes, trace) = observed?;
+        fault_record.restart_exited_nodes(&self.cluster)?;
         (nodes.downtime, nodes.failures) = (fault_record.downtime, fault_record.failures);
-        for (name, status) in self.cluster.reap_exited_nodes() {
-            nodes
-                .failures
-                .push(format!("node {name} exited by itself ({status})"));
-            self.cluster.start_node(&name)?;
-        }
         if let Err(error) = self.cluster.wait_until_ready(READY_TIMEOUT) {
             nodes.failures.push(format!("after the run: {error}"));
         }
@@ -166,17 +158,6 @@ impl LocalBench {
             );
             move || run_load(&traffic, &deployment, (clock, query_ids), day, options)
         });
-        let collect_in_long_run = async {
-            let workload = &traffic.workload;
-            let max_length_s = MAX_DEFERRED_COLLECTION_S
-                .min(f64::from(workload.consortium.retention_s) - MAX_DEFERRED_COLLECTION_S);
-            if workload.warmup_s + workload.duration_s <= max_length_s {
-                return std::future::pending().await;
-            }
-            collector
-                .collect_continuously(clock, get_collection_lag_us(workload))
-                .await
-        };
         let observe = async {
             tokio::join!(
                 generator,
@@ -194,7 +175,7 @@ impl LocalBench {
         };
         let (load, mut nodes, disk_samples, machine_samples, (), trace) = tokio::select! {
             results = observe => results,
-            never = collect_in_long_run => match never {},
+            never = collector.collect_during_run(clock, &traffic.workload, false) => match never {},
         };
         nodes.machine_samples = machine_samples.expect("reading counters does not panic")?;
         for (sample, disk_sample) in nodes.samples.iter_mut().zip(disk_samples) {

@@ -14,6 +14,12 @@ pub struct Event {
     /// Starts the event before warm-up, and ends it after the measured interval.
     #[serde(default)]
     pub whole_run: bool,
+    /// The index of the first target node. The others follow it cyclically. By default the targets are drawn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_node: Option<u16>,
+    /// The same for the target members.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_member: Option<u16>,
     /// The effect. It receives the remaining keys, and rejects unknown ones.
     #[serde(flatten)]
     pub kind: EventKind,
@@ -69,6 +75,15 @@ pub enum EventKind {
         /// The disk that the nodes restart from.
         #[serde(default)]
         disk: Disk,
+    },
+    /// SIGTERM, then a restart. Clients get no notice.
+    Stop {
+        /// The type of the nodes.
+        role: Role,
+        /// Number of nodes; in each member if `role` is `member_node`.
+        count: u16,
+        /// Number of members; 1 by default.
+        members: Option<u16>,
     },
     /// SIGSTOP, then SIGCONT.
     Pause {
@@ -175,6 +190,11 @@ impl EventKind {
                 count,
                 members,
                 ..
+            }
+            | Self::Stop {
+                role,
+                count,
+                members,
             }
             | Self::Pause {
                 role,

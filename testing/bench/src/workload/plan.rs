@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::event::Selection;
 use super::random::{Generator, Purpose, create_generator};
-use super::{ConsortiumSpec, EventKind, Role, Workload, convert_to_us};
+use super::{ConsortiumSpec, Event, EventKind, Role, Workload, convert_to_us};
 
 /// Clients stop using a member this long before its planned outage, so that requests in flight complete.
 const DRAIN_US: u64 = 500_000;
@@ -76,7 +76,7 @@ impl EventPlan {
     /// Plans the events of a validated workload.
     pub fn new(workload: &Workload) -> Self {
         let measured = workload.get_measured_interval();
-        let mut timed_kinds: Vec<(Interval, EventKind)> = Vec::new();
+        let mut timed_events: Vec<(Interval, &Event)> = Vec::new();
         for event in &workload.events {
             let mut interval = Interval {
                 start_us: 0,
@@ -89,15 +89,17 @@ impl EventPlan {
                     .min(interval.start_us + convert_to_us(duration_s));
             }
             if interval.start_us < measured.end_us {
-                timed_kinds.push((interval, event.kind));
+                timed_events.push((interval, event));
             }
         }
         // Bursts come last, so that one from all members does not mark every member as in use for the faults.
-        timed_kinds.sort_by_key(|(interval, kind)| (!kind.is_fault(), interval.start_us));
+        timed_events.sort_by_key(|(interval, event)| (!event.kind.is_fault(), interval.start_us));
 
         let mut events: Vec<PlannedEvent> = Vec::new();
-        for (index, (interval, kind)) in timed_kinds.into_iter().enumerate() {
+        for (index, (interval, event)) in timed_events.into_iter().enumerate() {
+            let kind = event.kind;
             let mut selector = TargetSelector {
+                event,
                 consortium: &workload.consortium,
                 overlapping: events
                     .iter()
@@ -136,6 +138,16 @@ impl EventPlan {
         })
     }
 
+    /// Returns the members that a `member_down` event stops before warm-up.
+    pub fn iter_initially_down_members(&self) -> impl Iterator<Item = u16> {
+        let events = self.events.iter();
+        events
+            .filter(|event| {
+                matches!(event.kind, EventKind::MemberDown { .. }) && event.interval.start_us == 0
+            })
+            .flat_map(|event| event.members.iter().copied())
+    }
+
     /// Returns whether clients use `member` at `time_us`.
     pub fn is_member_up(&self, member: u16, time_us: u64) -> bool {
         !self
@@ -145,6 +157,7 @@ impl EventPlan {
 }
 
 struct TargetSelector<'a> {
+    event: &'a Event,
     consortium: &'a ConsortiumSpec,
     overlapping: Vec<&'a PlannedEvent>,
     generator: Generator,
@@ -153,6 +166,7 @@ struct TargetSelector<'a> {
 impl TargetSelector<'_> {
     fn select_targets(&mut self, selection: Selection) -> (Vec<u16>, Vec<Target>) {
         let consortium = self.consortium;
+        let (first_member, first_node) = (self.event.first_member, self.event.first_node);
         let (member_count, nodes_per_member) = match selection {
             Selection::Members(members) => (
                 members.unwrap_or(consortium.members),
@@ -176,37 +190,50 @@ impl TargetSelector<'_> {
                 });
                 return (
                     Vec::new(),
-                    self.select_least_used(candidates, count, |event| &event.nodes),
+                    self.select_least_used(candidates, count, first_node, |event| &event.nodes),
                 );
             }
         };
         let members =
-            self.select_least_used(0..consortium.members, member_count, |event| &event.members);
+            self.select_least_used(0..consortium.members, member_count, first_member, |event| {
+                &event.members
+            });
         let mut nodes = Vec::new();
         for &member in &members {
             let candidates =
                 (0..consortium.nodes_per_member).map(|node| Target::MemberNode { member, node });
-            nodes
-                .extend(self.select_least_used(candidates, nodes_per_member, |event| &event.nodes));
+            nodes.extend(self.select_least_used(
+                candidates,
+                nodes_per_member,
+                first_node,
+                |event| &event.nodes,
+            ));
         }
         (members, nodes)
     }
 
-    /// Draws `count` candidates, preferring those that the fewest overlapping events use.
+    /// Draws `count` candidates, preferring those that the fewest overlapping events use. With `first_index`,
+    /// it takes consecutive ones instead.
     fn select_least_used<T: Ord>(
         &mut self,
         candidates: impl Iterator<Item = T>,
         count: u16,
+        first_index: Option<u16>,
         get_used: impl Fn(&PlannedEvent) -> &Vec<T>,
     ) -> Vec<T> {
         let mut candidates: Vec<T> = candidates.collect();
-        candidates.shuffle(&mut self.generator);
-        candidates.sort_by_cached_key(|candidate| {
-            self.overlapping
-                .iter()
-                .filter(|event| get_used(event).contains(candidate))
-                .count()
-        });
+        if let Some(index) = first_index {
+            let offset = usize::from(index) % candidates.len();
+            candidates.rotate_left(offset);
+        } else {
+            candidates.shuffle(&mut self.generator);
+            candidates.sort_by_cached_key(|candidate| {
+                self.overlapping
+                    .iter()
+                    .filter(|event| get_used(event).contains(candidate))
+                    .count()
+            });
+        }
         candidates.truncate(count.into());
         candidates.sort();
         candidates

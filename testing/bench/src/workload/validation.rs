@@ -266,6 +266,29 @@ impl Workload {
             _ => {}
         }
         let consortium = &self.consortium;
+        let [node_count, member_count] = match event.kind.get_selection() {
+            Selection::Members(_) => [0, consortium.members],
+            Selection::Nodes {
+                role: Role::MemberNode,
+                ..
+            } => [consortium.nodes_per_member.into(), consortium.members],
+            Selection::Nodes { .. } => [
+                u16::from(consortium.aggregators) * u16::from(consortium.committees),
+                0,
+            ],
+        };
+        for (name, index, count) in [
+            ("first_node", event.first_node, node_count),
+            ("first_member", event.first_member, member_count),
+        ] {
+            match (index, count.checked_sub(1)) {
+                (Some(index), Some(last)) => check_range(&format_key(name), index, 0..=last)?,
+                (Some(_), None) => {
+                    reject(&format_key(name), "not allowed with this kind and role")?
+                }
+                (None, _) => {}
+            }
+        }
         let members = match event.kind.get_selection() {
             Selection::Members(members) => members,
             Selection::Nodes {
@@ -294,11 +317,7 @@ impl Workload {
                 role: Role::Aggregator,
                 count,
                 members: None,
-            } => {
-                let node_count =
-                    u16::from(consortium.aggregators) * u16::from(consortium.committees);
-                return check_range(&format_key("count"), count, 1..=node_count);
-            }
+            } => return check_range(&format_key("count"), count, 1..=node_count),
         };
         check_range(
             &format_key("members"),

@@ -3,9 +3,9 @@
 use std::net::{SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use nilhaven_bench::workload::EventPlan;
 use nilhaven_bench::{
     HistoryParameters, LoadOptions, RemoteRun, RunHistory, RunTrace, create_cluster_spec,
     create_scoring_injection, load_history,
@@ -63,16 +63,25 @@ pub(super) enum Step {
         /// Where the shards connect
         #[arg(long, value_name = "IP:PORT")]
         listen: SocketAddr,
+        /// How long to wait for all nodes to be ready and covered, before starting anyway
+        #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+        ready_timeout_s: u32,
         #[command(flatten)]
         output: OutputArgs,
     },
-    /// Send one part of the load to a running cluster
+    /// Send one part of the load, and optionally run this machine's nodes
     Shard {
         #[command(flatten)]
         cluster: RemoteArgs,
-        /// This shard's index, from 0
-        #[arg(long)]
-        index: usize,
+        /// This machine, as the hosts file names it; the shard has the members whose first node is here
+        #[arg(long, required_unless_present = "index", conflicts_with_all = ["index", "shards"])]
+        host: Option<String>,
+        /// Load the history, run this machine's nodes until the end, and apply the workload's stops, kills and pauses to them
+        #[arg(long, requires = "host", conflicts_with = "index")]
+        start_nodes: bool,
+        /// Instead of --host: this shard's index among --shards, from 0
+        #[arg(long, requires = "shards")]
+        index: Option<usize>,
         /// The address of `bench collect`
         #[arg(long, value_name = "HOST:PORT")]
         collector: String,
@@ -108,9 +117,9 @@ pub(super) struct RemoteArgs {
     /// The directory from `bench prepare`
     #[arg(long)]
     dir: PathBuf,
-    /// Number of shards
+    /// Number of shards [default: one on each host]
     #[arg(long)]
-    shards: NonZeroUsize,
+    shards: Option<NonZeroUsize>,
 }
 
 fn open_cluster_for_host(directory: &Path, host: &str) -> anyhow::Result<PreparedCluster> {
@@ -121,6 +130,41 @@ fn open_cluster_for_host(directory: &Path, host: &str) -> anyhow::Result<Prepare
         directory.display()
     );
     Ok(cluster)
+}
+
+fn load_host_history(cluster: &PreparedCluster, host: &str) -> anyhow::Result<()> {
+    let directory = &cluster.spec.directory;
+    let parameters = HistoryParameters::load(directory)?
+        .with_context(|| format!("{} is not from `bench prepare`", directory.display()))?;
+    Ok(load_history(
+        cluster,
+        parameters.seed,
+        &parameters.history,
+        |node| node.host == host,
+    )?)
+}
+
+fn run_host_shard(
+    arguments: &RemoteArgs,
+    host: &str,
+    starts_nodes: bool,
+    collector: &str,
+    options: LoadOptions,
+) -> anyhow::Result<()> {
+    let cluster = open_cluster_for_host(&arguments.dir, host)?;
+    let run = RemoteRun::new(arguments.workload.load_workload()?, &cluster)?;
+    let hosts = run.list_hosts();
+    let options = LoadOptions {
+        shard_index: hosts.partition_point(|other| *other < host),
+        shard_count: hosts.len(),
+        ..options
+    };
+    let mut nodes = None;
+    if starts_nodes {
+        load_host_history(&cluster, host)?;
+        nodes = Some(cluster.start_selected(|node| node.host == host)?);
+    }
+    Ok(run.run_shard(collector, options, true, nodes.as_ref())?)
 }
 
 pub(super) fn run_step(step: Step) -> anyhow::Result<()> {
@@ -152,54 +196,51 @@ pub(super) fn run_step(step: Step) -> anyhow::Result<()> {
             Signals::new([SIGINT, SIGTERM])?.forever().next();
             Ok(())
         }
-        Step::Load { dir, host } => {
-            let cluster = open_cluster_for_host(&dir, &host)?;
-            let parameters = HistoryParameters::load(&dir)?
-                .with_context(|| format!("{} is not from `bench prepare`", dir.display()))?;
-            Ok(load_history(
-                &cluster,
-                parameters.seed,
-                &parameters.history,
-                |node| node.host == host,
-            )?)
-        }
+        Step::Load { dir, host } => load_host_history(&open_cluster_for_host(&dir, &host)?, &host),
         Step::Collect {
             cluster,
             listen,
+            ready_timeout_s,
             output,
         } => {
             let workload = cluster.workload.load_workload()?;
-            for event in EventPlan::new(&workload)
-                .events
-                .iter()
-                .filter(|event| event.kind.is_fault())
-            {
-                eprintln!(
-                    "not applied to a remote cluster: {:?} on {:?} during {:?}",
-                    event.kind, event.nodes, event.interval
-                );
-            }
             let run = RemoteRun::new(workload, &PreparedCluster::open(&cluster.dir)?)?;
             output.check_writable()?;
             let listener =
                 TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+            let shard_count = cluster.shards.map(usize::from);
             eprintln!(
                 "waiting for {} shards on {}",
-                cluster.shards,
+                shard_count.unwrap_or_else(|| run.list_hosts().len()),
                 listener.local_addr()?
             );
-            output.finish_run(run.run_collector(&listener, cluster.shards.get())?)
+            output.finish_run(run.run_collector(
+                &listener,
+                shard_count,
+                Duration::from_secs(ready_timeout_s.into()),
+            )?)
         }
         Step::Shard {
             cluster,
+            host,
+            start_nodes,
             index,
             collector,
             generator,
         } => {
+            let Some((index, count)) = index.zip(cluster.shards) else {
+                let host = host.context("--host is required without --index")?;
+                return run_host_shard(
+                    &cluster,
+                    &host,
+                    start_nodes,
+                    &collector,
+                    generator.to_options(),
+                );
+            };
             ensure!(
-                index < cluster.shards.get(),
-                "--index {index} must be below --shards {}",
-                cluster.shards
+                index < count.get(),
+                "--index {index} must be below --shards {count}"
             );
             let run = RemoteRun::new(
                 cluster.workload.load_workload()?,
@@ -207,10 +248,10 @@ pub(super) fn run_step(step: Step) -> anyhow::Result<()> {
             )?;
             let options = LoadOptions {
                 shard_index: index,
-                shard_count: cluster.shards.get(),
+                shard_count: count.get(),
                 ..generator.to_options()
             };
-            Ok(run.run_shard(&collector, options)?)
+            Ok(run.run_shard(&collector, options, false, None)?)
         }
         Step::Check {
             file,
