@@ -88,9 +88,9 @@ pub trait NodeBackend: Send + Sync + 'static {
     /// Schedules a recording of the hop trace, which replaces any earlier one.
     fn start_trace(&self, _request: nilhaven_api::TraceRequest) {}
 
-    /// Returns the latest recording of the hop trace, once it has ended.
-    fn get_trace(&self) -> Option<Bytes> {
-        None
+    /// Returns the latest recording of the hop trace.
+    fn get_trace(&self) -> Result<Bytes, TraceError> {
+        Err(TraceError::Missing)
     }
 
     /// Replaces the variant of a test cluster's node.
@@ -700,6 +700,17 @@ pub enum ManifestError {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("the node's configuration has no [injection] table")]
 pub struct InjectionDisabled;
+
+/// Why a node returns no recording of its hop trace.
+#[derive(Debug, thiserror::Error)]
+pub enum TraceError {
+    /// None was requested from this process, or it has expired.
+    #[error("the node has no recording; PUT /v1/trace starts one")]
+    Missing,
+    /// It has not ended.
+    #[error("the recording has not ended")]
+    InProgress,
+}
 
 /// Why a node keeps its variant.
 #[derive(Debug, thiserror::Error)]

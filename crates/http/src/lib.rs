@@ -35,8 +35,8 @@ mod verdict_counter;
 
 pub use backend::{
     AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, PurgeCursor,
-    QueryError, QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
-    VariantError,
+    QueryError, QueryOutcome, ReportError, RetractOutcome, SavedReport, TraceError, Unavailable,
+    ValidQuery, VariantError,
 };
 pub use background::spawn_in_background;
 pub use certificate::ServerCertificate;

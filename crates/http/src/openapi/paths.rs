@@ -379,7 +379,7 @@ fn build_node_paths() -> Value {
             "application/octet-stream",
             json!({}),
         )
-        .with_problems(&[NotFound]);
+        .with_problems(&[NotFound, NotReady]);
     let health = Operation::new_public("getHealth", "Check that the process runs")
         .with_text("It runs.", "text/plain");
     let readiness = Operation::new_public("getReadiness", "Check that the node can serve")

@@ -13,7 +13,7 @@ use super::{AUDIT_TARGET, Request, assets, reject_method};
 use crate::exposition::render_metrics;
 use crate::json::parse_json;
 use crate::response::{JSON, Rejection, Response, create_json_response, create_response};
-use crate::{ManifestError, NodeBackend, ServerOptions, VariantError, process};
+use crate::{ManifestError, NodeBackend, ServerOptions, TraceError, VariantError, process};
 
 const TEXT: HeaderValue = HeaderValue::from_static("text/plain; charset=utf-8");
 const BINARY: HeaderValue = HeaderValue::from_static("application/octet-stream");
@@ -92,8 +92,12 @@ impl<B: NodeBackend> NodeRoutes<B> {
             }
             (&Method::GET, "/v1/trace") => {
                 authorize(TRACE_ACCESS).await?;
-                let recording = self.backend.get_trace().ok_or_else(|| {
-                    Rejection::new(ProblemCode::NotFound, "the node has no finished recording")
+                let recording = self.backend.get_trace().map_err(|error| {
+                    let code = match error {
+                        TraceError::Missing => ProblemCode::NotFound,
+                        TraceError::InProgress => ProblemCode::NotReady,
+                    };
+                    Rejection::new(code, error.to_string())
                 })?;
                 Ok(create_response(BINARY, recording))
             }

@@ -248,7 +248,11 @@ fn shards_that_start_their_nodes_stop_a_member_once_it_is_covered() {
     assert!(last_second["mean_responders"].as_f64().unwrap() <= 5.0);
     assert!(summary["mean_members_counted"].as_f64() > summary["mean_responders"].as_f64());
     let table = &summary["time_table"];
-    assert_eq!(table["untraced_nodes"].as_array().unwrap().len(), 3 + 1);
+    let untraced_nodes = table["untraced_nodes"].as_array().unwrap();
+    assert!(
+        (3..=4).contains(&untraced_nodes.len()),
+        "the member, and the aggregator unless it was asked late: {untraced_nodes:?}"
+    );
     assert_eq!(table["machines"].as_array().unwrap().len(), HOSTS.len());
     for row in table["segments"].as_array().unwrap() {
         assert!(row["means"][0].is_f64(), "no typical query has {row}");

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nilhaven_api::TraceRequest;
+use nilhaven_http::TraceError;
 use nilhaven_protocol::hop_trace::{self, EVENT_MARGIN, Recording};
 use nilhaven_protocol::time::{MILLISECOND, Micros};
 use parking_lot::Mutex;
@@ -55,9 +56,15 @@ impl Tracer {
         }));
     }
 
-    /// Returns the encoded recording, once it has ended.
-    pub fn get_recording(&self) -> Option<Bytes> {
-        self.finished.lock().clone()
+    /// Returns the encoded recording.
+    pub fn get_recording(&self) -> Result<Bytes, TraceError> {
+        let has_task = (self.task.lock().as_ref()).is_some_and(|task| !task.is_finished());
+        let error = if has_task {
+            TraceError::InProgress
+        } else {
+            TraceError::Missing
+        };
+        self.finished.lock().clone().ok_or(error)
     }
 }
 

@@ -250,7 +250,7 @@ impl NodeBackend for Node {
         self.tracer.start_recording(request);
     }
 
-    fn get_trace(&self) -> Option<Bytes> {
+    fn get_trace(&self) -> Result<Bytes, nilhaven_http::TraceError> {
         self.tracer.get_recording()
     }
 

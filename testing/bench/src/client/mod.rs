@@ -170,7 +170,11 @@ impl NodeClient {
         }
     }
 
-    async fn fetch_response(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
+    pub(crate) async fn fetch_response(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> io::Result<Response> {
         let Ok(result) = tokio::time::timeout(timeout, self.send_request(request)).await else {
             // A host that lost power closes no connection, so a silent one must not be reused.
             self.disconnect();

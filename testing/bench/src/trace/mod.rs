@@ -10,9 +10,10 @@ mod resources;
 mod table;
 
 use std::fs;
+use std::io::ErrorKind;
 use std::num::NonZeroU32;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http::Method;
 use nilhaven_api::TraceRequest;
@@ -30,11 +31,10 @@ use crate::{BenchError, Monitor, RunClock};
 
 const FILE_HEADER: &str = concat!("nilhaven run trace ", env!("CARGO_PKG_VERSION"), "\n");
 /// How long before its interval a recording is requested. The nodes then need no request while it lasts.
-const REQUEST_LEAD_US: u64 = 3_000_000;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
-/// The times after the end of its events at which a node is asked for its recording.
-const FETCH_DELAYS_US: [u64; 3] = [300_000, 1_000_000, 3_000_000];
+const REQUEST_LEAD: Duration = Duration::from_secs(4);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(300);
 
 /// The recordings of all nodes in one run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,7 +101,7 @@ impl Monitor {
                 .count();
             let request = TraceRequest {
                 sample_period,
-                duration_ms: ((interval.end_us - interval.start_us) / 1000) as u32,
+                duration_ms: 0,
                 delay_ms: 0,
                 include_machine: earlier_count == 0 || earlier_count == 4,
             };
@@ -123,33 +123,49 @@ impl Monitor {
     }
 }
 
+/// Returns `None` if the node is not running at the start of `interval`, or restarts before its recording is fetched.
 async fn record_at_node(
     client: &NodeClient,
     mut request: TraceRequest,
     interval: Interval,
     clock: RunClock,
 ) -> Option<Recording> {
-    clock
-        .sleep_until(interval.start_us.saturating_sub(REQUEST_LEAD_US))
-        .await;
-    // The delay counts from the request's arrival, which must not wait for a handshake.
-    let fetch = Request::new(Method::GET, "/v1/trace", "");
-    let health_check = Request::new(Method::GET, "/healthz", "");
-    client
-        .fetch_body(&health_check, REQUEST_TIMEOUT)
-        .await
-        .ok()?;
-    request.delay_ms = (interval.start_us.saturating_sub(clock.get_time_us()) / 1000) as u32;
-    let body = serde_json::to_vec(&request).expect("a request serializes to JSON");
-    let start = Request::new(Method::PUT, "/v1/trace", body);
-    client.fetch_body(&start, REQUEST_TIMEOUT).await.ok()?;
-    for delay_us in FETCH_DELAYS_US {
-        clock
-            .sleep_until(interval.end_us + EVENT_MARGIN + delay_us)
-            .await;
-        if let Ok(body) = client.fetch_body(&fetch, FETCH_TIMEOUT).await {
-            return Recording::decode(&body);
+    let [start, end] =
+        [interval.start_us, interval.end_us].map(|time_us| clock.convert_to_instant(time_us));
+    tokio::time::sleep(start.saturating_duration_since(Instant::now() + REQUEST_LEAD)).await;
+    let mut start_recording = async || {
+        // The delay counts from the request's arrival, which must not wait for a handshake.
+        client
+            .fetch_body(&Request::new(Method::GET, "/healthz", ""), REQUEST_TIMEOUT)
+            .await?;
+        let now = Instant::now();
+        request.delay_ms = start.saturating_duration_since(now).as_millis() as u32;
+        request.duration_ms = end.saturating_duration_since(start.max(now)).as_millis() as u32;
+        let body = serde_json::to_vec(&request).expect("a request serializes to JSON");
+        client
+            .fetch_body(
+                &Request::new(Method::PUT, "/v1/trace", body),
+                REQUEST_TIMEOUT,
+            )
+            .await
+    };
+    while let Err(error) = start_recording().await {
+        let is_down = error.kind() == ErrorKind::ConnectionRefused && Instant::now() >= start;
+        if is_down || Instant::now() >= end {
+            return None;
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    clock.sleep_until(interval.end_us + EVENT_MARGIN).await;
+    loop {
+        tokio::time::sleep(RETRY_DELAY).await;
+        let fetch = Request::new(Method::GET, "/v1/trace", "");
+        match client.fetch_response(&fetch, FETCH_TIMEOUT).await {
+            Ok(response) if response.status == 200 => return Recording::decode(&response.body),
+            Ok(response) if response.status == 404 => return None,
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return None,
+            _ if end.elapsed() >= FETCH_TIMEOUT => return None,
+            _ => {}
         }
     }
-    None
 }
