@@ -31,5 +31,9 @@ No seed, draw or workload has changed.
 
 **Test.** `known_issue_clocks_that_are_ahead_during_a_restart_refuse_new_ids_after_their_correction` is expected to fail.
 
+**An added committee needs no crash of the member.** Two of 5,000 system schedules with `--homes` (seeds 13205 and 14707, when that option was added) ended in the same refusal, in the added committee alone, at members that had not
+crashed. Both also failed with the hash instead of homes. All clocks were 14 or 22 hours ahead, and aggregators had crashed. The likely cause is that a gateway admits no run of an added committee before it has heard the older ones,
+and so has "not heard the earlier runs". The check was not widened, so such a seed still counts as a violation.
+
 **Review.** An independent reviewer, a model, read the changed check. The safety checks and the limits for votes and new queries are unchanged. For retries it is weaker than before, by the documented refusal.
 The conditions do not require the crashes to coincide with the clock error, and they read the refusal from the node under test, but the end is bounded by the schedule's own record, and a retry must then get its final answer.

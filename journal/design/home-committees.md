@@ -11,12 +11,18 @@ A prototype without a handover gave member m the committee m mod 4 ([where the t
 | 40 members, 100,000 queries/s: verdicts, complete, packets/s of an aggregator | .981, .92, 21,000 | .996, .98, 14,000 |
 | 200 members, 20,000 queries/s | .917, .38, 24,000 | .884, .41, 20,000 |
 
+Later runs with alternating periods [gave](../measurements/national-network.md#home-committees-gain) .970 to .973 against .951 to .967 with 200 members, and an eighth fewer packets; a noisier run did not confirm it.
+
 ## Design
 
 A member's *home* is a list of committees, and an ID belongs to entry (hash of the key) mod length.
 One entry is the usual case, a few spread a large member, and all committees spread it as 0.7.0 did.
 A member without a list keeps the hash of 0.7.0, over the committees that are not regional.
 The manifest holds the lists, each with the start time of a routing entry. Nodes never compute a balance.
+
+`manifest draft` takes the members in descending order of declared volume, gives each enough entries to stay below a quarter of an even committee's load, and gives each entry the least loaded committee that it may have.
+If a committee then has fewer than five members, it doubles every member's least number of entries and starts over. With skew 1, the busiest of 2 to 16 founding committees is within 3% of the mean.
+After additions from 1 to 2, 3, 4 and 8 committees it is within 15%, since an entry can only stay or move to an added one.
 
 | option | why not |
 |---|---|
@@ -69,6 +75,14 @@ These rules were written when every member used every committee. Each was checke
 | a member's used timestamps and lead | kept for all committees together, so they remain an upper bound |
 | "all new queries are refused", and readiness | now look at the home only |
 
+### Checks
+
+- `a_new_home_is_allowed_exactly_if_no_id_gets_a_second_value` tries 32 pairs of homes on real acceptors, without notice. The 9 that succession allows keep their values, and each of the other 23 gets a second one. So the rule is also necessary.
+  Six mutations of it are each detected.
+- `simulate --homes`: no violation in 100,000 register schedules, with 75,612 handed-over values. 5,000 system schedules had no violation of safety, and two [refusals of 31 s](../bugs/clocks-ahead-during-restart.md) that the hash has too.
+- A cluster of release 0.7.0 with two committees answered 60 IDs. After a restart with this build and a new report, all 60 retries got their first answers.
+- Not simulated: joins and removals, since the simulator's versions have fixed members. A property test drafts chains with both, and compares the owners in all pairs of versions.
+
 ## Quotas and budgets
 
 | resource | who grants it |
@@ -82,6 +96,34 @@ evaluates a live request, and charges it to the import allowance. No budget grow
 A reserve of 1/8 of the live quota for other committees was rejected: the home would refuse at 7/8 of the stated rate.
 
 A move starts the daily budget of the new home at zero use, so it can grant one further day's budget once. Adding a committee did that for its share in 0.7.0 too.
+
+## Measurements
+
+The simulator, at scale 16. `4-hashed` and `4-homes` are 200 members at 20,000 queries/s on four committees and busy hosts, with 10 members down and seeds 0 to 2. The others are us.toml at 17,000 queries/s
+without its failure, with seeds 100 to 107. The build precedes the changes to routing and collection of this release.
+
+| load | verdicts | worst seed | complete | p50, ms | frames a query |
+|---|---|---|---|---|---|
+| `4-hashed` | .9622 | .9550 | .421 | 168 | 21.6 |
+| `4-homes` | .9861 | .9839 | .456 | 167 | 18.7 |
+| `us`, one committee | .9968 | .9934 | .966 | 128 | 5.3 |
+| `2-hashed-us` | .9993 | .9981 | .985 | 124 | 8.3 |
+| `2-homes-us` | .9993 | .9977 | .987 | 123 | 7.2 |
+| `2-regions-us` | 1 | 1 | .998 | 111 | 6.9 |
+
+Homes save an eighth of the frames. That gains verdicts only where an aggregator's network is the bottleneck, as with 200 members. Regions shorten five of the seven hops. Their sites in
+us-regional.toml were my first guess, and put two organizations at one site in each committee.
+
+**Links outside the home** still carry pings, canaries, observed times and fence reads. Responders and the log check need the pings, and the fallback and imports the canaries. Opening margins are no longer sent there, and a far or slow
+committee outside the home no longer enters a gateway's path times, which took each organization's worst node.
+Sending a coordinator's announcements of suspicions and slots only to its own members gained nothing (`4-homes`: .9864 verdicts, 18.9 frames), and is not in the code.
+
+## What is not built
+
+- No rebalancing between running committees. A member that grows stays where it is until a committee is added.
+- The members of a 0.7.0 consortium with several committees keep the hash, unless they move to a region. Moving them all would leave the old committees idle for ever.
+- A member cannot leave a regional committee until another committee is added.
+- Removals can leave a committee with under five members. They are never refused for that; `manifest draft` warns.
 
 ## Privacy
 

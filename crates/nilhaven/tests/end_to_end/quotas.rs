@@ -207,6 +207,25 @@ fn exhausted_import_allowance_leaves_live_traffic_alone() {
 }
 
 #[test]
+fn all_committees_share_an_import_and_only_the_home_spends_the_live_quota() {
+    let cluster = TestCluster::start_with(|spec| {
+        (spec.members, spec.nodes_per_member, spec.committees) = (10, 1, 2);
+    });
+    for _ in 0..32 {
+        assert_eq!(send_batch(&cluster, "m01-0", "import"), 200);
+    }
+    for _ in 0..32 {
+        assert_eq!(send_batch(&cluster, "m01-0", "live"), 200);
+    }
+    let logs = read_audit_logs(&cluster);
+    let count_batches = |logs, resource| sum_usage(logs, "m01", resource, "granted") / 202;
+    let (other, home) = logs.split_at(3);
+    assert!(count_batches(other, "import") > 0 && count_batches(home, "import") > 0);
+    assert!(count_batches(home, "oprf") > 0);
+    assert_eq!(count_batches(other, "oprf"), 0);
+}
+
+#[test]
 fn exhausted_oprf_quota_leaves_imports_and_other_members_alone() {
     let cluster = start_with_quotas(QuotaChange {
         oprf_per_s: Some(1),

@@ -135,7 +135,7 @@ impl NodeBackend for Node {
                 "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
             );
         }
-        let refusal = self.driver.lock_node().find_log_refusal();
+        let refusal = self.driver.lock_node().find_home_refusal(read_clocks());
         reasons.extend(refusal.map(super::log_record_file::describe_refusal));
         if self.driver.lock_node().awaits_time_confirmation() {
             reasons.push(super::log_record_file::UNCONFIRMED_TIME_REASON.to_owned());

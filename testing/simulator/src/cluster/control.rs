@@ -97,6 +97,16 @@ impl Cluster {
         }
     }
 
+    /// Returns the same for the member's home alone, which decides whether the node is ready.
+    pub fn find_home_refusal(&self, node: NodeId) -> Option<LogRefusal> {
+        match &self.machines[&node].process {
+            Some(Process::Member(process)) => {
+                (process.driver.node).find_home_refusal(self.read_clocks(node))
+            }
+            _ => None,
+        }
+    }
+
     /// Confirms the committee's clock at a running member node, as an operator who knows that it is right.
     pub fn confirm_time(&mut self, node: NodeId) {
         if let Some(Process::Member(process)) = &mut self.get_machine(node).process {

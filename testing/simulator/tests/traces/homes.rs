@@ -7,7 +7,7 @@ use std::rc::Rc;
 use nilhaven_manifest::{HomeAssignment, Manifest, MemberId};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::MemberMessage;
-use nilhaven_simulator::{Fixture, Violation};
+use nilhaven_simulator::{DiskFault, Fixture, Violation};
 
 use crate::*;
 
@@ -175,4 +175,35 @@ fn a_stopped_committee_refuses_only_the_ids_that_it_owns() {
         assert!((1..16).contains(&counts[2]), "{counts:?}");
         assert_eq!(cluster.check_history(), Ok(()));
     }
+}
+
+#[test]
+fn a_committee_that_loses_its_disks_reopens_no_id_and_stops_no_other_member() {
+    let mut cluster = start_system();
+    let request = Request::new(0, cluster.get_unix_ms(), 99);
+    cluster.submit_request(request, 0);
+    cluster.run_for(3 * SECOND);
+    assert!(matches!(
+        cluster.answers[0].outcome,
+        Outcome::Verdict { .. }
+    ));
+
+    (B[..3].iter()).for_each(|&node| cluster.crash_node_unchecked(node, DiskFault::Replaced));
+    for &node in &B[..3] {
+        cluster.start_node(node);
+        cluster.install_manifest(node, 2);
+    }
+    cluster.run_for(8 * SECOND);
+    assert_voting(&cluster, &B[..3]);
+    cluster.answers.clear();
+    cluster.submit_request(request, 1);
+    cluster.run_for(SECOND);
+    assert!(matches!(cluster.answers[0].outcome, Outcome::Rejected(_)));
+
+    assert_eq!(count_verdicts(&mut cluster, 2), 16);
+    let are_refusing = [1, 2].map(|member| {
+        let node = cluster.list_member_nodes(MemberId(member))[0];
+        cluster.find_home_refusal(node).is_some()
+    });
+    assert_eq!(are_refusing, [true, false]);
 }
