@@ -5,7 +5,7 @@
 With `scripts/measure_noise.py`, five aggregators that each lose 25% of their time in pauses of 2 to 20 ms gave .986 verdicts and .64 complete ones at 12,000 queries/s. The targets are .999 and .95.
 One aggregator that loses 55% gave .986 and .85 at 17,000/s. By calculation a pause costs about 2 ms at each of five passages, but the median rose by 27 ms.
 
-All real runs here used 26 Xeon cores beside builds, and the `fast` profile with the [hop trace](../patches/hop-trace/README.md). Each row is one run.
+All real runs here used 26 Xeon cores beside builds, and the `fast` profile with the [hop trace's prototype](../design/hop-trace.md#the-prototype). Each row is one run.
 
 ## Where the time went
 

@@ -9,7 +9,7 @@ Which limit comes first at higher rates, with a hot identifier, and when an aggr
 Each member's load generator ran on one of its machines. The workload is steady.toml with all members up and the seed 5101, for 10 to 25 s.
 **Of the 2 billion identifiers, 5 million are real, and the rest are filler tokens** that are indexed and published but never queried. The largest member has 330 million, and the nodes took 400 GB of memory.
 
-The [hop trace](../patches/hop-trace/README.md) followed one query in 32. Each machine recorded `/proc/stat`, its threads' run times and its packets every 2 s.
+The [hop trace's prototype](../design/hop-trace.md#the-prototype) followed one query in 32. Each machine recorded `/proc/stat`, its threads' run times and its packets every 2 s.
 
 **The limit is 98 ms, and 112 ms at p99.** It comes from 40,000 draws of a query with the configured round trips and scoring delays, no stall, no queue and no CPU time: the third nearest OPRF server,
 the best coordinator, the slowest of 40 members and the third share. At 17,000/s the nodes need 24 of the 304 cores, so CPU time sets no limit.

@@ -8,6 +8,8 @@ mod losses;
 mod path;
 mod resources;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::fs;
 use std::io::ErrorKind;

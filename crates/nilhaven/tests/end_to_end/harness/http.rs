@@ -174,6 +174,22 @@ impl Api {
         )
     }
 
+    /// Returns the status and the body of a `GET` whose response need not be text.
+    pub fn fetch_bytes(&self, node: &str, path: &str) -> (u16, Vec<u8>) {
+        let url = format!("{}{path}", self.file.find_node(node).unwrap().url);
+        let authorization = format!("Bearer {}", self.file.get_api_token(node).unwrap());
+        let mut response = self
+            .agent
+            .get(url)
+            .header("authorization", authorization)
+            .call()
+            .unwrap();
+        (
+            response.status().as_u16(),
+            response.body_mut().read_to_vec().unwrap(),
+        )
+    }
+
     /// Sends a request until its status is not 503.
     #[track_caller]
     pub fn send_until_available(

@@ -4,6 +4,7 @@ mod differencing;
 mod disputes;
 mod faulty_holder;
 mod faulty_member;
+mod hop_trace;
 mod independence;
 mod mock_holder;
 
