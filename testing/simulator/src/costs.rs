@@ -85,6 +85,17 @@ impl Costs {
                 + bit_count / self.hardware.bandwidth_mbit_s)
     }
 
+    /// Returns how much longer sending a frame takes than [`Self::get_interface_time`], if it has a queue of its own.
+    pub fn get_egress_time(&self, weight: FrameWeight) -> Option<f64> {
+        let Hardware {
+            frame_rate,
+            egress_packet_rate,
+            ..
+        } = self.hardware;
+        let frame_time = SECOND as f64 * (egress_packet_rate?.recip() - frame_rate.recip());
+        Some(self.slowdown * weight.frame_count * frame_time)
+    }
+
     /// Returns the cost of a job within a step. It is not scaled, because a step's limit of elements is not.
     pub fn get_inline_job_cost(&self, kind: JobKind, item_count: usize) -> Micros {
         self.apply_slowdown(get_job_cost(kind, item_count))

@@ -12,7 +12,7 @@ use crate::costs::Costs;
 use crate::frame_weight::FrameWeigher;
 use crate::hardware::StolenInterval;
 use crate::network::{Channel, Packet};
-use crate::{Hardware, SimulationRng};
+use crate::{Hardware, SimulationRng, Steal};
 
 /// The round trips from three member sites to five aggregators, in milliseconds.
 const MEMBER_SITE_ROUND_TRIPS: [[Micros; 5]; 3] = [
@@ -32,6 +32,8 @@ const AGGREGATOR_ROUND_TRIPS: [[Micros; 5]; 5] = [
 const LOCAL_ROUND_TRIP: Micros = 400;
 /// The usual time until the next segment of a busy connection, whose acknowledgement reveals a loss.
 const SEGMENT_INTERVAL: Micros = 10 * MILLISECOND;
+/// The received frames whose acknowledgement is a packet of its own.
+const ACKS_PER_FRAME: f64 = 0.5;
 /// Linux's least retransmission timeout.
 const MIN_RETRANSMISSION_TIMEOUT: Micros = 200 * MILLISECOND;
 
@@ -135,11 +137,47 @@ struct Stream {
     out_of_order: BTreeMap<u64, Segment>,
 }
 
-/// A queue that serves both directions in order of arrival.
-struct Interface {
-    costs: Costs,
+/// Serves frames in order of arrival.
+#[derive(Default)]
+struct Queue {
     idle_at: f64,
     stolen: StolenInterval,
+}
+
+impl Queue {
+    /// Returns when work of `duration` that arrives at `now` ends.
+    fn add_work(
+        &mut self,
+        duration: f64,
+        steal: Steal,
+        now: Micros,
+        rng: &mut SimulationRng,
+    ) -> Micros {
+        let ready_at = self.idle_at.max(now as f64);
+        let free_at = self.stolen.find_free_time(ready_at as Micros, steal, rng);
+        self.idle_at = ready_at.max(free_at as f64) + duration;
+        self.idle_at as Micros
+    }
+}
+
+/// A machine's network interface.
+pub(crate) struct Interface {
+    costs: Costs,
+    steal: Steal,
+    /// It serves both directions, unless there is a [`Hardware::egress_packet_rate`].
+    shared: Queue,
+    egress: Queue,
+}
+
+impl Interface {
+    pub fn new(costs: Costs, steal: Steal) -> Self {
+        Self {
+            costs,
+            steal,
+            shared: Queue::default(),
+            egress: Queue::default(),
+        }
+    }
 }
 
 pub(crate) struct LinkModel {
@@ -152,7 +190,9 @@ pub(crate) struct LinkModel {
     /// By pair of organizations, each named by its first node.
     round_trips: HashMap<[NodeId; 2], Micros>,
     pub weigher: FrameWeigher,
-    interfaces: HashMap<NodeId, Interface>,
+    /// By machine index.
+    interfaces: Vec<Interface>,
+    machine_indices: HashMap<NodeId, usize>,
     streams: HashMap<([NodeId; 2], Channel), Stream>,
 }
 
@@ -168,10 +208,12 @@ pub(crate) fn get_first_node(node: NodeId) -> NodeId {
 }
 
 impl LinkModel {
+    /// `nodes` has the index of each node's machine in `interfaces`.
     pub fn new(
         delays: Delays,
         hardware: Hardware,
-        nodes: &[(NodeId, Costs)],
+        interfaces: Vec<Interface>,
+        nodes: &[(NodeId, usize)],
         rng: &mut SimulationRng,
     ) -> Self {
         let mut round_trips = HashMap::default();
@@ -183,21 +225,14 @@ impl LinkModel {
                 round_trips.extend([(pair, round_trip), ([second, first], round_trip)]);
             }
         }
-        let create_interface = |&(node, costs): &(NodeId, Costs)| {
-            let interface = Interface {
-                costs,
-                idle_at: 0.0,
-                stolen: StolenInterval::default(),
-            };
-            (node, interface)
-        };
         Self {
             delays,
             hardware,
             extra_delay: 0,
             slow_links: HashMap::default(),
             round_trips,
-            interfaces: nodes.iter().map(create_interface).collect(),
+            interfaces,
+            machine_indices: nodes.iter().copied().collect(),
             weigher: FrameWeigher::new(hardware.scale),
             streams: HashMap::default(),
         }
@@ -258,16 +293,27 @@ impl LinkModel {
         rng: &mut SimulationRng,
     ) -> Option<Micros> {
         let side = usize::from(segment.has_left_sender);
-        let interface = self.interfaces.get_mut(&segment.packet.link[side])?;
-        if interface.idle_at > (now + self.hardware.max_backlog) as f64 {
+        let interface =
+            &mut self.interfaces[*self.machine_indices.get(&segment.packet.link[side])?];
+        let (weight, steal) = (segment.packet.weight, interface.steal);
+        let mut duration = interface.costs.get_interface_time(weight);
+        let queue = match interface.costs.get_egress_time(weight) {
+            Some(time) if !segment.has_left_sender => {
+                duration += time;
+                &mut interface.egress
+            }
+            Some(time) => {
+                interface
+                    .egress
+                    .add_work(ACKS_PER_FRAME * time, steal, now, rng);
+                &mut interface.shared
+            }
+            None => &mut interface.shared,
+        };
+        if queue.idle_at > (now + self.hardware.max_backlog) as f64 {
             return None;
         }
-        let ready_at = interface.idle_at.max(now as f64);
-        let free_at =
-            (interface.stolen).find_free_time(ready_at as Micros, self.hardware.steal, rng);
-        interface.idle_at = ready_at.max(free_at as f64)
-            + interface.costs.get_interface_time(segment.packet.weight);
-        Some(interface.idle_at as Micros)
+        Some(queue.add_work(duration, steal, now, rng))
     }
 
     /// Returns the segments that the arrival of `segment` makes readable.

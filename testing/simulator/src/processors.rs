@@ -31,6 +31,7 @@ pub(crate) enum Work {
 /// Gives cores to tasks in order of arrival, without preemption.
 pub(crate) struct Processors {
     steal: Steal,
+    has_core_affinity: bool,
     idle_cores: VecDeque<usize>,
     /// Indexed by core.
     stolen_intervals: Vec<StolenInterval>,
@@ -38,8 +39,9 @@ pub(crate) struct Processors {
 }
 
 impl Processors {
-    pub fn new(core_count: usize, steal: Steal) -> Self {
+    pub fn new(core_count: usize, steal: Steal, has_core_affinity: bool) -> Self {
         Self {
+            has_core_affinity,
             steal,
             idle_cores: (0..core_count).collect(),
             stolen_intervals: vec![StolenInterval::default(); core_count],
@@ -48,7 +50,11 @@ impl Processors {
     }
 
     pub fn release_core(&mut self, core: usize) {
-        self.idle_cores.push_back(core);
+        if self.has_core_affinity {
+            self.idle_cores.push_front(core);
+        } else {
+            self.idle_cores.push_back(core);
+        }
     }
 
     /// Gives an idle core to the next task. Returns both, and the time until the core runs.

@@ -1,5 +1,7 @@
 //! Starts, connects and stops nodes.
 
+use std::collections::BTreeMap;
+
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::aggregator::{Acceptor, AggregatorNode, Position, Proposer};
 use nilhaven_protocol::decision_store::DiskState;
@@ -14,7 +16,7 @@ use crate::disk::{INJECTED_ERROR_KIND, SimulatedStore};
 use crate::driver::{Driver, Input};
 use crate::faults::draw_tuning;
 use crate::levels::SimulatedLevels;
-use crate::link_model::{LinkModel, get_first_node};
+use crate::link_model::{Interface, LinkModel, get_first_node};
 use crate::network::Event;
 use crate::process::{MemberProcess, Process, RegisterProcess};
 use crate::processors::Processors;
@@ -30,26 +32,34 @@ impl Cluster {
     pub(super) fn install_hardware(&mut self, nodes: &[NodeId], load: &Load) {
         let hardware = load.hardware;
         let slowdowns = hardware.draw_slowdowns(nodes, &mut self.network.rng);
-        let mut all_costs = Vec::new();
-        for (&node, slowdown) in nodes.iter().zip(slowdowns) {
-            let core_count = match hardware.cores {
-                Cores::Shared(count) => self.processors.is_empty().then_some(count),
-                Cores::Separate {
-                    aggregator_count, ..
-                } if is_aggregator(node) => Some(aggregator_count),
-                Cores::Separate { member_count, .. } => Some(member_count),
-            };
-            self.processors
-                .extend(core_count.map(|count| Processors::new(count, hardware.steal)));
-            let (costs, index) = (Costs::new(hardware, slowdown), self.processors.len() - 1);
+        let machine_indices = hardware.assign_machines(nodes);
+        let mut hosts = BTreeMap::new();
+        for ((&node, &index), slowdown) in nodes.iter().zip(&machine_indices).zip(slowdowns) {
+            let &mut (costs, _, processors_index) = hosts.entry(index).or_insert_with(|| {
+                let core_count = match hardware.cores {
+                    Cores::Shared(count) => self.processors.is_empty().then_some(count),
+                    Cores::Separate {
+                        aggregator_count, ..
+                    } if is_aggregator(node) => Some(aggregator_count),
+                    Cores::Separate { member_count, .. } => Some(member_count),
+                };
+                let steal = hardware.draw_steal(&mut self.network.rng);
+                (self.processors).extend(
+                    core_count
+                        .map(|count| Processors::new(count, steal, hardware.has_core_affinity)),
+                );
+                let costs = Costs::new(hardware, slowdown);
+                (costs, steal, self.processors.len() - 1)
+            });
             let machine = self.get_machine(node);
-            (machine.costs, machine.processors_index) = (costs, index);
-            all_costs.push((node, costs));
+            (machine.costs, machine.processors_index) = (costs, processors_index);
         }
+        let interfaces = hosts.values().map(|host| Interface::new(host.0, host.1));
         self.network.link_model = Some(LinkModel::new(
             load.delays.clone(),
             hardware,
-            &all_costs,
+            interfaces.collect(),
+            &Vec::from_iter(nodes.iter().copied().zip(machine_indices)),
             &mut self.network.rng,
         ));
     }

@@ -3,6 +3,7 @@
 mod admission;
 mod geography;
 mod named;
+mod national;
 mod run;
 mod summary;
 

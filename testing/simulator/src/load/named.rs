@@ -5,6 +5,7 @@ use nilhaven_protocol::time::{MILLISECOND, SECOND};
 
 use super::admission::list_admission_loads;
 use super::geography::{EUROPE, UNITED_STATES};
+use super::national::list_national_loads;
 use super::{Failure, Load, PausedFractions, Pauses, Phase};
 use crate::{Cores, Hardware, RoundTrips};
 
@@ -207,5 +208,6 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         ("gateway-overload", gateway),
     ];
     loads.extend(admission_loads);
+    loads.extend(list_national_loads(scale));
     loads
 }
