@@ -57,6 +57,7 @@ fn list_answered_batches(steps: &[&[(u8, u64)]]) -> Vec<u64> {
         };
         for &(aggregator, unix_ms) in *batches {
             let message = Message::from(AggregatorMessage::Batch(BatchRequest {
+                health: Default::default(),
                 needs_scores: true,
                 standby_requests: Vec::new(),
                 batch: Arc::new(Batch {
@@ -117,6 +118,7 @@ fn get_decline_cause(min_flag_key_version: u32, key_version: u32) -> DeclineCaus
     holdings.min_flag_key_version = min_flag_key_version;
     node.set_holdings(holdings);
     let message = Message::from(AggregatorMessage::Batch(BatchRequest {
+        health: Default::default(),
         needs_scores: true,
         standby_requests: Vec::new(),
         batch: Arc::new(Batch {

@@ -126,7 +126,7 @@ fn invalid_peers_are_logged_and_refused() {
     let aggregator_message = Message::from(AggregatorMessage::Evaluated {
         request_id: 0,
         result: Ok(Vec::new()),
-        queue_time: 0,
+        health: Default::default(),
     })
     .encode();
     for (frame, expected_log) in [

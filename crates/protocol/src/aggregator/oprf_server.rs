@@ -9,7 +9,7 @@ use nilhaven_manifest::NodeId;
 
 use super::node::AggregatorJobOutput;
 use crate::consortium::GRACE_PERIOD;
-use crate::message::{AggregatorMessage, Allowance, Evaluate, Outbox, Rejection};
+use crate::message::{AggregatorMessage, Allowance, Evaluate, HealthReport, Outbox, Rejection};
 use crate::node::{Job, JobKind};
 use crate::time::Micros;
 use crate::timing::MAX_MARGIN;
@@ -28,13 +28,13 @@ impl QueuedRequest {
     fn send_reply(
         &self,
         result: Result<Vec<Element>, Rejection>,
-        queue_time: u32,
+        health: HealthReport,
         outbox: &mut Outbox,
     ) {
         let reply = AggregatorMessage::Evaluated {
             request_id: self.message.request_id,
             result,
-            queue_time,
+            health,
         };
         outbox.send(self.gateway, reply);
     }
@@ -66,7 +66,7 @@ pub(super) struct OprfServer {
     /// The smoothed wait of a query's job for a thread.
     pub mean_wait: Micros,
     /// The node's load, which every reply reports.
-    pub queue_time: u32,
+    pub health: HealthReport,
 }
 
 impl OprfServer {
@@ -76,7 +76,7 @@ impl OprfServer {
             erase_at: 0,
             queues: Default::default(),
             mean_wait: 0,
-            queue_time: 0,
+            health: HealthReport::default(),
         }
     }
 
@@ -104,9 +104,9 @@ impl OprfServer {
         };
         let request = QueuedRequest { gateway, message };
         if !is_granted {
-            request.send_reply(Err(Rejection::QuotaExceeded), self.queue_time, outbox);
+            request.send_reply(Err(Rejection::QuotaExceeded), self.health, outbox);
         } else if queue.element_count >= element_limit {
-            request.send_reply(Err(Rejection::Overloaded), self.queue_time, outbox);
+            request.send_reply(Err(Rejection::Overloaded), self.health, outbox);
         } else {
             queue.element_count += request.message.elements.len();
             queue.requests.push_back(request);
@@ -130,8 +130,7 @@ impl OprfServer {
                     element_count += request.message.elements.len();
                     requests.push(request);
                 }
-                let (key_share, queue_time) =
-                    (self.key_shares.get(&roster).cloned(), self.queue_time);
+                let (key_share, health) = (self.key_shares.get(&roster).cloned(), self.health);
                 jobs.push_back(Job {
                     kind: JobKind::Evaluate {
                         request_count: requests.len(),
@@ -140,7 +139,7 @@ impl OprfServer {
                     is_bulk,
                     run: Box::new(move |now| {
                         let replies =
-                            evaluate_requests(key_share.as_deref(), requests, queue_time, now);
+                            evaluate_requests(key_share.as_deref(), requests, health, now);
                         AggregatorJobOutput::Evaluations(Evaluations {
                             replies,
                             element_count,
@@ -165,26 +164,22 @@ impl OprfServer {
 fn evaluate_requests(
     key_share: Option<&KeyShare>,
     mut requests: Vec<QueuedRequest>,
-    queue_time: u32,
+    health: HealthReport,
     now: Micros,
 ) -> Outbox {
     let mut replies = Outbox::default();
     for request in requests.extract_if(.., |request| now >= request.message.expires_at) {
-        request.send_reply(Err(Rejection::Overloaded), queue_time, &mut replies);
+        request.send_reply(Err(Rejection::Overloaded), health, &mut replies);
     }
     let Some(key_share) = key_share else {
         for request in requests {
-            request.send_reply(Err(Rejection::Unavailable), queue_time, &mut replies);
+            request.send_reply(Err(Rejection::Unavailable), health, &mut replies);
         }
         return replies;
     };
     let elements = Vec::from_iter(requests.iter().map(|request| &request.message.elements[..]));
     for (request, result) in requests.iter().zip(key_share.evaluate_requests(&elements)) {
-        request.send_reply(
-            result.or(Err(Rejection::Unavailable)),
-            queue_time,
-            &mut replies,
-        );
+        request.send_reply(result.or(Err(Rejection::Unavailable)), health, &mut replies);
     }
     replies
 }

@@ -99,6 +99,8 @@ pub struct BatchRequest {
     pub standby_requests: Vec<StandbyRequest>,
     /// The tokens.
     pub batch: Arc<Batch>,
+    /// The sender's state.
+    pub health: super::HealthReport,
 }
 
 /// Asks a holder to answer a batch for `owner`.

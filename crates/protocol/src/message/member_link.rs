@@ -81,8 +81,8 @@ pub enum AggregatorMessage {
         /// The partial evaluations, in request order.
         #[serde(with = "packed::result")]
         result: Result<Vec<Element>, Rejection>,
-        /// See [`Status::queue_time`].
-        queue_time: u32,
+        /// The sender's state, just before the receiver picks a coordinator.
+        health: HealthReport,
     },
     /// Hop 4.
     Batch(BatchRequest),
@@ -105,6 +105,23 @@ pub enum AggregatorMessage {
     OpeningMargin(Option<u16>),
     /// Answers a [`MemberMessage::ObservedTime`] with the latest time that most of the manifest's members have observed.
     MajorityTime(u64),
+    /// The query has missed the sender's slot, and a peer coordinates it instead.
+    Transferred {
+        /// The query.
+        query_id: QueryId,
+        /// The peer's aggregator number.
+        coordinator: u8,
+    },
+}
+
+/// The part of a [`Status`] that changes within milliseconds. OPRF replies and batches carry it, so that gateways
+/// follow it without further packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthReport {
+    /// See [`Status::suspected`].
+    pub suspected: NodeBits,
+    /// See [`Status::queue_time`].
+    pub queue_time: u32,
 }
 
 /// Why an aggregator refuses a request.
@@ -304,6 +321,17 @@ pub struct QueryShares {
 }
 
 impl Submit {
+    /// Makes `first_coordinator` a successor in place of `coordinator`, to which it transfers the query.
+    pub(crate) fn replace_successor(&mut self, coordinator: u8, first_coordinator: u8) {
+        if let Some(successor) = self
+            .successors
+            .iter_mut()
+            .find(|node| **node == coordinator)
+        {
+            *successor = first_coordinator;
+        }
+    }
+
     pub(super) fn validate(&self) -> Result<(), MessageError> {
         require(
             self.successors.len() <= MAX_SUCCESSORS
@@ -375,6 +403,10 @@ impl AggregatorMessage {
             ),
             Self::Fence(reply) => validate_tags(reply.tags.as_deref().unwrap_or_default()),
             Self::Batch(request) => request.validate(),
+            Self::Transferred { coordinator, .. } => require(
+                *coordinator < MAX_AGGREGATORS,
+                "a transfer names a coordinator above aggregator 8",
+            ),
             Self::Evaluated { .. }
             | Self::Rejected { .. }
             | Self::NoVote(_)

@@ -37,6 +37,8 @@ pub enum CoordinatorMessage {
     AuditRequest(AuditRequest),
     /// Answers the receiver's audit.
     AuditShares(AuditShares),
+    /// Queries that have missed the sender's slot, for the receiver to coordinate in its own.
+    Transfer(Handoff),
 }
 
 /// To an acceptor.
@@ -146,7 +148,9 @@ pub struct Heartbeat {
     pub reach: Reach,
     /// The members that have just stopped answering the sender's batches.
     pub stalled_members: Vec<MemberId>,
-    /// How long hops 3 to 6 take through the sender, with its queues. `None` if it should have no slots.
+    /// The member nodes whose answers to the sender are overdue.
+    pub overdue_nodes: Vec<(MemberId, u8)>,
+    /// How long hops 3 to 6 take through the sender, with its queues. `None` if it should get no queries.
     pub decision_time: Option<u32>,
     /// See [`super::Status::schedule`].
     pub schedule: Option<Schedule>,
@@ -424,7 +428,7 @@ impl CoordinatorMessage {
             Self::AuditShares(_) => return Ok(()),
             Self::AuditRequest(request) => return request.validate(),
             Self::Promise(promise) => promise,
-            Self::Handoff(handoff) => {
+            Self::Handoff(handoff) | Self::Transfer(handoff) => {
                 require(!handoff.queries.is_empty(), "a handoff needs a query")?;
                 return handoff.queries.iter().try_for_each(|query| {
                     require(

@@ -54,6 +54,12 @@ pub const SMALL_CONSORTIUM_SIZE: usize = 64;
 /// How often a request and its reply wait at an aggregator node: for its interface and its thread, each way.
 pub const WAITS_PER_ROUND_TRIP: Micros = 4;
 
+/// How many times a coordinator's mean delay counts against it. A query passes its queues in two round trips, and
+/// their tail counts too.
+pub const DELAY_WEIGHT: Micros = 3;
+/// The same with slots. A slow coordinator is relieved only once every gateway skips its slot.
+pub const SLOT_DELAY_WEIGHT: Micros = 2 * DELAY_WEIGHT;
+
 /// How often an aggregator sends a heartbeat to each peer. A query survives its coordinator only if
 /// the failure is noticed within a small part of the deadline.
 pub const HEARTBEAT_INTERVAL: Micros = QUERY_DEADLINE / 40;

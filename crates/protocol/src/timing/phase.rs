@@ -5,17 +5,19 @@
 
 use nilhaven_manifest::MemberId;
 
-use super::SMALL_CONSORTIUM_SIZE;
 use crate::time::Micros;
 
 /// 2^16 divided by the golden ratio, whose multiples are evenly spread for any number of members.
 pub const GOLDEN_RATIO_STEP: u16 = 40_503;
 
+/// The members whose messages may coincide. They cause no queue.
+const UNPHASED_MEMBER_COUNT: u16 = 8;
+
 /// Returns when a node of `member` repeats work that it does at `now`: after at most `interval`, and at least three
 /// quarters of it. From the fourth repetition on, the times have the member's phase on the node's clock.
-/// The first [`SMALL_CONSORTIUM_SIZE`] members need no phase.
+/// The first `UNPHASED_MEMBER_COUNT` members need no phase.
 pub fn compute_repeat_time(member: MemberId, interval: Micros, now: Micros) -> Micros {
-    if usize::from(member.0) < SMALL_CONSORTIUM_SIZE {
+    if member.0 < UNPHASED_MEMBER_COUNT {
         return now + interval;
     }
     let phase = (Micros::from(member.0.wrapping_mul(GOLDEN_RATIO_STEP)) * interval) >> u16::BITS;

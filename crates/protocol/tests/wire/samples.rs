@@ -37,6 +37,10 @@ const COUNTS: MemberCounts = MemberCounts {
     live: 34,
     counted: 40,
 };
+const HEALTH: HealthReport = HealthReport {
+    suspected: 0b100,
+    queue_time: 500,
+};
 const NOW: Now = Now {
     monotonic: 5_000_000,
     unix_ms: 1_800_000_000_000,
@@ -98,6 +102,7 @@ pub fn wrap_batch(batch: Batch) -> AggregatorMessage {
         part,
     };
     AggregatorMessage::Batch(BatchRequest {
+        health: HEALTH,
         needs_scores: true,
         standby_requests: [(4, Part::Hash), (300, Part::Words)]
             .map(create_request)
@@ -334,7 +339,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
     let status = Status {
         tick_interval: 4_000,
         schedule: Some(nilhaven_protocol::timing::Schedule {
-            owners: 0b111,
+            slot_count: 3,
             slot_length: 8_000,
             phase: 500,
         }),
@@ -382,7 +387,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
     messages.extend(results.map(|result| AggregatorMessage::Evaluated {
         request_id: 7,
         result,
-        queue_time: 500,
+        health: HEALTH,
     }));
     let rejections = [
         Rejection::Unavailable,
@@ -401,6 +406,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
 fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
     let heartbeat = Heartbeat {
         stalled_members: vec![MemberId(3), MemberId(300)],
+        overdue_nodes: vec![(MemberId(4), 2)],
         decision_time: Some(60_000),
         schedule: None,
         now: NOW,
@@ -420,6 +426,7 @@ fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
         CoordinatorMessage::Heartbeat(heartbeat),
         CoordinatorMessage::Promise(create_promise()),
         CoordinatorMessage::Handoff(create_handoff()),
+        CoordinatorMessage::Transfer(create_handoff()),
         CoordinatorMessage::AuditRequest(create_audit_request()),
         CoordinatorMessage::AuditShares(AuditShares {
             batch_id: 9,
@@ -554,6 +561,11 @@ pub fn list_messages() -> Vec<Message> {
         MemberMessage::ObservedTime(Some(1_800_000_000_000)).into(),
         AggregatorMessage::MembersTime(Some(1_800_000_000_001)).into(),
         MemberMessage::ProvisionalTime(1_800_000_000_003).into(),
+        AggregatorMessage::Transferred {
+            query_id: QueryId([7; 16]),
+            coordinator: 2,
+        }
+        .into(),
         AggregatorMessage::MajorityTime(1_800_000_000_002).into(),
         MemberMessage::OpeningMargin(Some(18_000)).into(),
         AggregatorMessage::OpeningMargin(Some(17_000)).into(),

@@ -203,6 +203,7 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
         }
     }
     collection.poll(&mut Context {
+        health: Default::default(),
         responders: &mut responders,
         hedge_budget: &mut HedgeBudget::default(),
         cover_plan: &CoverPlan {

@@ -37,6 +37,7 @@ impl Coordinator {
             }
         }
         let request = BatchRequest {
+            health: self.get_health_report(),
             needs_scores: true,
             standby_requests: Vec::new(),
             batch: Arc::new(Batch {

@@ -1,17 +1,14 @@
 //! Agrees on the committee's [`Schedule`]: the lowest-numbered working node plans it, and the others copy it.
-//!
-//! Gateways skip a suspected owner's slots at once. The plan only closes the gaps that this leaves, and changes
-//! rarely, because each change moves every slot.
 
 use crate::aggregator::position::Position;
-use crate::message::{Heartbeat, NodeBits};
-use crate::time::{MILLISECOND, Micros, SECOND, select_smallest};
+use crate::message::Heartbeat;
+use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::timing::estimators::WindowedMinimum;
-use crate::timing::{IDLE_HEARTBEAT_INTERVAL, MIN_MARGIN, Schedule};
+use crate::timing::{IDLE_HEARTBEAT_INTERVAL, Schedule};
 
-/// The time over which the query rate is measured, and the silence after which a peer is left out of the plan.
+/// The time over which the query rate is measured, and the silence after which a peer's report expires.
 const PLANNING_INTERVAL: Micros = 5 * IDLE_HEARTBEAT_INTERVAL / 2;
-/// How far a node's slots may drift from the planner's. Each correction is sent to every member node.
+/// How far a node's slots may drift from the planner's.
 const PHASE_TOLERANCE: Micros = MILLISECOND;
 
 /// What a peer's heartbeats say.
@@ -75,8 +72,13 @@ impl Rotation {
         (report.decision_time, report.schedule) = (heartbeat.decision_time, heartbeat.schedule);
     }
 
+    /// Returns the local monotonic clock less that of `peer`.
+    pub fn get_clock_offset(&self, peer: u8) -> Option<i64> {
+        self.reports.get(usize::from(peer))?.clock_offset.get()
+    }
+
     /// Lists the number and the decision time of each node that can coordinate.
-    fn list_candidates(&self, now: Micros) -> impl Iterator<Item = (usize, Micros)> + Clone {
+    pub fn list_candidates(&self, now: Micros) -> impl Iterator<Item = (usize, Micros)> {
         (self.reports.iter().enumerate()).filter_map(move |(number, report)| {
             let time = if number == self.local {
                 self.decision_time
@@ -106,11 +108,11 @@ impl Rotation {
             self.copy_schedule(self.reports[planner], elapsed >= PLANNING_INTERVAL);
         } else if elapsed >= PLANNING_INTERVAL {
             let slot_length = get_slot_length(self.query_rate, self.schedule.is_some());
-            self.schedule = slot_length.and_then(|length| self.plan_schedule(length, now));
+            self.schedule = slot_length.map(|length| self.plan_schedule(length));
         }
     }
 
-    /// Queues disturb the clock offset, and each change is announced, so the phase alone changes only if `is_phase_due`.
+    /// Queues disturb the clock offset, so the phase alone changes only if `is_phase_due`.
     fn copy_schedule(&mut self, report: PeerReport, is_phase_due: bool) {
         let tolerance = if is_phase_due {
             PHASE_TOLERANCE
@@ -126,23 +128,13 @@ impl Rotation {
         }
     }
 
-    /// Gives slots to the nodes that are about as fast as the median one. Small changes keep the current plan.
-    fn plan_schedule(&self, slot_length: Micros, now: Micros) -> Option<Schedule> {
-        let candidates = self.list_candidates(now);
-        let times = candidates.clone().map(|candidate| candidate.1);
-        let median_time = select_smallest(times.clone(), times.count() / 2 + 1)?;
-        let current_owners = self
-            .schedule
-            .map_or(NodeBits::MAX, |schedule| schedule.owners);
-        let owners = candidates.filter(|&(number, time)| {
-            let is_owner = current_owners & (1 << number) != 0;
-            time <= median_time + MIN_MARGIN / if is_owner { 1 } else { 2 }
-        });
-        let current_length = (self.schedule.map(|schedule| schedule.slot_length))
-            .filter(|current| current.abs_diff(slot_length) <= slot_length / 8);
-        Some(Schedule {
-            owners: owners.map(|(number, _)| 1 << number).sum(),
-            slot_length: current_length.unwrap_or(slot_length),
+    /// Keeps the current slots if their length is close to `slot_length`, since a change moves all of them.
+    fn plan_schedule(&self, slot_length: Micros) -> Schedule {
+        let is_close =
+            |current: &Schedule| current.slot_length.abs_diff(slot_length) <= slot_length / 8;
+        self.schedule.filter(is_close).unwrap_or(Schedule {
+            slot_count: self.reports.len() as u8,
+            slot_length,
             phase: 0,
         })
     }

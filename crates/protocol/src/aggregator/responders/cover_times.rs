@@ -36,14 +36,15 @@ impl Responders {
     }
 
     /// Returns whether a batch asks two nodes of `member` at once: if it would otherwise wait for that member last,
-    /// or if cores are idle and `available_time` may be too short for a cover once the member is overdue.
+    /// or if the consortium is small, cores are idle, and `available_time` may be too short for a cover once the member is overdue.
     pub fn needs_spare_node(&self, member: MemberId, available_time: Micros, now: Micros) -> bool {
         let replicas = self.members.get(&member);
         (replicas.zip(self.get_round_trip(member, now))).is_some_and(|(replicas, round_trip)| {
             let hedge_round_trip = replicas.cover_round_trip.unwrap_or(round_trip);
             let delay = self.get_usual_delay() + self.short_margin.get();
             let lacks_time = round_trip + hedge_round_trip + 2 * delay > available_time;
-            replicas.send_rank.is_far || (lacks_time && !self.lacks_idle_cores)
+            let has_capacity = !self.lacks_idle_cores && !self.is_large_consortium();
+            replicas.send_rank.is_far || (lacks_time && has_capacity)
         })
     }
 

@@ -9,19 +9,21 @@ use nilhaven_manifest::MemberId;
 
 use super::Responders;
 use crate::time::{MILLISECOND, Micros};
-use crate::timing::SMALL_CONSORTIUM_SIZE;
+use crate::timing::{MIN_MARGIN, SMALL_CONSORTIUM_SIZE};
 
-/// The time between two empty requests.
-const FRAME_TIME: Micros = 16;
+/// The time between two empty requests, which a virtual machine with a user-space network keeps up with.
+const FRAME_TIME: Micros = 45;
+/// How much later than the farthest members a delayed one may answer.
+const MAX_EXCESS_TIME: Micros = MIN_MARGIN * 3 / 8;
 /// 4 Gbit/s.
 const BYTES_PER_MICROSECOND: usize = 500;
 
 /// A member's position among the receivers of a batch.
 #[derive(Clone, Copy, Default)]
 pub(super) struct SendRank {
-    /// The delayed members up to this one.
+    /// The members that are asked earlier; 0 in a small consortium.
     rank: Micros,
-    /// The longest delay with which it still answers before the farthest members.
+    /// The longest delay with which it answers at most [`MAX_EXCESS_TIME`] after the farthest members.
     max_delay: Micros,
     /// Whether it is in the farthest quarter of the members.
     pub is_far: bool,
@@ -37,10 +39,11 @@ impl Responders {
         let mut round_trips = Vec::from_iter(round_trips);
         round_trips.sort_unstable_by_key(|&(round_trip, member)| (Reverse(round_trip), member));
         let far_count = round_trips.len() / 4;
+        let is_large = round_trips.len() > SMALL_CONSORTIUM_SIZE;
         for (index, (round_trip, member)) in round_trips.into_iter().enumerate() {
             self.members.entry(member).or_default().send_rank = SendRank {
-                rank: (index + 1).saturating_sub(SMALL_CONSORTIUM_SIZE) as Micros,
-                max_delay: longest_round_trip.saturating_sub(round_trip),
+                rank: if is_large { index as Micros } else { 0 },
+                max_delay: longest_round_trip.saturating_sub(round_trip) + MAX_EXCESS_TIME,
                 is_far: index < far_count,
             };
         }
@@ -74,12 +77,12 @@ mod tests {
     }
 
     #[test]
-    fn nearer_members_are_asked_later_but_answer_no_later_than_the_farthest() {
+    fn nearer_members_are_asked_later_but_answer_hardly_later_than_the_farthest() {
         let delays = list_delays(400, 75, 2_000);
         assert!(delays.is_sorted());
-        assert_eq!([delays[0], delays[100], delays[399]], [0, 0, 6]);
-        assert_eq!(list_delays(400, 75, 64_000)[399], 29);
-        assert_eq!(list_delays(400, 0, 64_000), [0; 400]);
+        assert_eq!([delays[0], delays[100], delays[399]], [0, 4, 19]);
+        assert_eq!(list_delays(400, 75, 64_000)[399], 32);
+        assert_eq!(list_delays(400, 0, 64_000)[399], 3);
     }
 
     #[test]

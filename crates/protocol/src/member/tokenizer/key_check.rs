@@ -13,7 +13,7 @@ use crate::member::links::{AggregatorAddress, KeyState};
 use crate::message::{Allowance, Evaluate, MemberMessage, Outbox, Rejection};
 use crate::time::{Micros, SECOND};
 
-/// How often a server is checked. The check that matters most is
+/// The longest time between two checks of a server. The check that matters most is
 /// the first on each connection, before which the server is not used.
 const CHECK_INTERVAL: Micros = 5 * SECOND;
 /// When an unanswered canary is replaced.
@@ -116,7 +116,8 @@ impl KeyChecks {
             Err(_) => return None,
         };
         let (_, canary) = check.pending.take()?;
-        check.due_at = now + CHECK_INTERVAL;
+        // Nodes that connect together would otherwise keep sending their canaries together.
+        check.due_at = now + CHECK_INTERVAL - request_id % (CHECK_INTERVAL / 2);
         Some(match &elements[..] {
             [element] if client.verify_canary(&canary, server.aggregator, element) => {
                 KeyState::Verified
