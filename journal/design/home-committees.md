@@ -75,12 +75,21 @@ These rules were written when every member used every committee. Each was checke
 | a member's used timestamps and lead | kept for all committees together, so they remain an upper bound |
 | "all new queries are refused", and readiness | now look at the home only |
 
+### Review
+
+An independent reviewer, a model, found no sequence that opens an ID twice or renews a budget. It found two other faults.
+
+- **A newcomer could be alone in a committee.** An added committee with `--no-homes`, or removals, left one empty, and the next newcomer got it as the least loaded. The least number was checked only in versions that add a committee.
+  Newcomers now avoid small committees, and validation refuses both an added committee without members and too few members in a formerly empty one.
+- **The manual said that a stopped committee affects only its own members.** Writes still need committee 0, as in 0.7.0, whatever the home.
+
 ### Checks
 
 - `a_new_home_is_allowed_exactly_if_no_id_gets_a_second_value` tries 32 pairs of homes on real acceptors, without notice. The 9 that succession allows keep their values, and each of the other 23 gets a second one. So the rule is also necessary.
   Six mutations of it are each detected.
 - `simulate --homes`: no violation in 100,000 register schedules, with 75,612 handed-over values. 5,000 system schedules had no violation of safety, and two [refusals of 31 s](../bugs/clocks-ahead-during-restart.md) that the hash has too.
 - A cluster of release 0.7.0 with two committees answered 60 IDs. After a restart with this build and a new report, all 60 retries got their first answers.
+- The random procedures, which add a committee, passed the promise check with seed 1. Their few members are all spread over both committees.
 - Not simulated: joins and removals, since the simulator's versions have fixed members. A property test drafts chains with both, and compares the owners in all pairs of versions.
 
 ## Quotas and budgets
@@ -91,7 +100,7 @@ These rules were written when every member used every committee. Each was checke
 | live and background OPRF rate, daily budget | the same shares, by the committee's clock. They sum to 1. Outside the home there are only the canaries, as many as before |
 | import rate and budget | all routed committees, equally, as before. Import frames are large anyway, and the budget is for life, so a move must not renew it |
 
-**Fallback.** A query whose home is down cannot be decided, so it gets no OPRF fallback. Reports must still be saved. A committee outside the home therefore
+**Fallback.** A query whose home is down cannot be decided, so it gets no OPRF fallback. Reports must still be saved, which they can be while committee 0 runs. A committee outside the home therefore
 evaluates a live request, and charges it to the import allowance. No budget grows or shrinks. The same rule covers the moment of a move, when a gateway's and a server's clocks disagree.
 A reserve of 1/8 of the live quota for other committees was rejected: the home would refuse at 7/8 of the stated rate.
 

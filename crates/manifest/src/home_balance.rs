@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 
 use crate::homes::{MAX_HOME_LENGTH, list_bits};
-use crate::{Home, HomeAssignment, Manifest, MemberEntry};
+use crate::{Home, HomeAssignment, MIN_HOME_MEMBERS, Manifest, MemberEntry};
 
 /// A member is spread until it has at most this share of an even committee's load, or is in every committee.
 const MAX_MEMBER_SHARE: f64 = 0.25;
@@ -15,9 +15,7 @@ impl Manifest {
     ///
     /// The draft must be valid, and may add one routing entry at most.
     pub fn assign_homes(&mut self, previous: Option<&Manifest>, uses_lists: bool) {
-        let (unassigned, committee_count) = (self.homes.clone(), self.count_routed_committees());
-        let adds_committees =
-            previous.map_or(0, Manifest::count_routed_committees) < committee_count;
+        let unassigned = self.homes.clone();
         let mut regions = Vec::from_iter(self.committee_regions.values().cloned().map(Some));
         regions.extend(uses_lists.then_some(None));
         regions.sort_unstable();
@@ -27,7 +25,7 @@ impl Manifest {
             for region in &regions {
                 self.assign_region(region.as_deref(), previous, min_length);
             }
-            if !adds_committees || self.find_small_committee(previous).is_none() {
+            if self.find_small_committee(previous).is_none() {
                 return;
             }
         }
@@ -73,13 +71,14 @@ impl Manifest {
         let get_volume = |entry: &MemberEntry| entry.declaration.get_daily_volume().max(1) as f64;
         let total_volume: f64 = members.iter().map(|entry| get_volume(entry)).sum();
         let max_volume = MAX_MEMBER_SHARE * total_volume / pool_size as f64;
+        let open = self.find_open_committees(pool, previous);
         let mut loads = [0.0; u64::BITS as usize];
         let mut assignments = Vec::new();
         for entry in members {
             let (former, volume) = (get_former_home(entry), get_volume(entry));
             let length = ((volume / max_volume).ceil() as usize).max(min_length);
             let candidates = match former {
-                None => vec![pool; length.min(pool_size)],
+                None => vec![open; length.min(open.count_ones() as usize)],
                 Some(home) => list_candidates(home, pool, added, length),
             };
             if let Some(home) = former.filter(|_| candidates.is_empty()) {
@@ -110,6 +109,26 @@ impl Manifest {
         for (member, home) in assignments {
             self.homes.entry(member).or_default().push(home);
         }
+    }
+
+    /// Returns the committees of `pool` that take newcomers: those in which the remaining members of `previous`
+    /// hide one well enough, or else best, and the added ones.
+    fn find_open_committees(&self, pool: u64, previous: Option<&Manifest>) -> u64 {
+        let count_members = |committee: u8| {
+            let Some(previous) =
+                previous.filter(|known| committee < known.count_routed_committees())
+            else {
+                return usize::MAX;
+            };
+            let remaining =
+                (previous.members.iter()).filter(|old| self.get_member(old.id).is_some());
+            let homes = remaining.map(|old| previous.get_home(old.id, u64::MAX));
+            1 + homes.filter(|home| home.get_share(committee) > 0.0).count()
+        };
+        let max_count = list_bits(pool).map(count_members).max().unwrap_or_default();
+        list_bits(pool)
+            .filter(|&committee| count_members(committee) >= MIN_HOME_MEMBERS.min(max_count))
+            .fold(0, |bits, committee| bits | 1 << committee)
     }
 
     /// Returns the region that `entry` has declared, if that has a committee.

@@ -132,15 +132,27 @@ impl Manifest {
         loads
     }
 
-    /// Returns a committee that some members query through, but too few, and their number. It ignores one
-    /// that had no more of them in `previous`.
-    pub fn find_small_committee(&self, previous: Option<&Manifest>) -> Option<(u8, usize)> {
+    /// Returns the fewest members that may share a committee.
+    pub fn get_min_home_members(&self) -> usize {
+        MIN_HOME_MEMBERS.min(self.members.len())
+    }
+
+    /// Returns a committee to which the version after `previous` assigns too few members, and their number.
+    /// Removals alone never cause that.
+    pub(crate) fn find_small_committee(&self, previous: Option<&Manifest>) -> Option<(u8, usize)> {
         let former_loads = previous.map_or(Vec::new(), Manifest::compute_committee_loads);
-        let counts = self.compute_committee_loads().into_iter();
-        let min_count = MIN_HOME_MEMBERS.min(self.members.len());
-        ((0..).zip(counts.map(|load| load.member_count))).find(|&(committee, count)| {
-            let former = former_loads.get(usize::from(committee));
-            (1..min_count).contains(&count) && former.is_none_or(|load| count < load.member_count)
+        let loads = self.compute_committee_loads();
+        let mut counts = (0..).zip(loads.iter().map(|load| load.member_count));
+        counts.find(|&(committee, count)| {
+            let is_changed = match former_loads.get(usize::from(committee)) {
+                // Committee 0 has work without queries, so a founding may leave it without members.
+                None => count > 0 || committee > 0,
+                Some(former) if former.member_count == 0 => count > 0,
+                Some(former) => {
+                    loads.len() > former_loads.len() && (1..former.member_count).contains(&count)
+                }
+            };
+            is_changed && count < self.get_min_home_members()
         })
     }
 
@@ -205,14 +217,16 @@ impl Manifest {
                 "region {region} has no member; each one runs `nilhaven org declare --region {region}`, and is in --update"
             );
         }
-        if let Some((committee, count)) = self.find_small_committee(previous) {
-            require!(
-                former_count == self.count_routed_committees(),
-                "homes",
-                "committee {committee} would serve {count} members; at least {MIN_HOME_MEMBERS} must share one, or its batches reveal who asks"
-            );
+        match self.find_small_committee(previous) {
+            None => Ok(()),
+            Some((committee, count)) => Err(ManifestError::InvalidField {
+                field: "homes",
+                reason: format!(
+                    "committee {committee} would serve {count} members; at least {} must share one, or its batches reveal who asks",
+                    self.get_min_home_members()
+                ),
+            }),
         }
-        Ok(())
     }
 
     /// Returns the committees of all assignments of `entry`, and those of its last home.

@@ -243,12 +243,51 @@ fn a_regional_committee_serves_only_enough_members_that_have_declared_its_region
 }
 
 #[test]
+fn a_newcomer_never_gets_a_committee_that_removals_have_left_empty_or_small() {
+    for remaining_count in [0, 3] {
+        let genesis = found_consortium(30, 3, 0.0);
+        let mut draft = genesis.draft_successor();
+        let is_leaver = |id: MemberId| id.0 % 3 == 2 && id.0 >= 3 * remaining_count;
+        draft.members.retain(|entry| !is_leaver(entry.id));
+        let mut with_newcomer = draft.clone();
+        add_member(&mut with_newcomer, 1, None);
+        let with_newcomer = finish_draft(with_newcomer, Some(&genesis)).unwrap();
+        let previous = finish_draft(draft, Some(&genesis)).unwrap();
+        let count_members =
+            |manifest: &Manifest| manifest.compute_committee_loads()[2].member_count;
+        assert_eq!(count_members(&previous), usize::from(remaining_count));
+        assert_eq!(count_members(&with_newcomer), usize::from(remaining_count));
+
+        let mut draft = previous.draft_successor();
+        add_member(&mut draft, 100_000_000_000, None);
+        let manifest = finish_draft(draft.clone(), Some(&previous)).unwrap();
+        assert_eq!(count_members(&manifest), usize::from(remaining_count));
+        set_home(&mut draft, 30, 0, &[2]);
+        let result = draft.check_new_homes(Some(&previous));
+        assert_eq!(result.is_ok(), remaining_count > 0, "{result:?}");
+    }
+}
+
+#[test]
+fn an_added_committee_without_members_is_refused() {
+    let genesis = found_consortium(10, 2, 0.0);
+    let mut draft = add_committees(&genesis, 1);
+    draft.assign_homes(Some(&genesis), false);
+    let error = draft.check_new_homes(Some(&genesis)).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("committee 2 would serve 0 members")
+    );
+}
+
+#[test]
 fn a_removal_is_not_refused_for_leaving_a_committee_small() {
     let genesis = found_consortium(10, 2, 0.0);
     let mut draft = genesis.draft_successor();
     draft.members.remove(0);
     let manifest = finish_draft(draft, Some(&genesis)).unwrap();
-    assert_eq!(manifest.find_small_committee(None), Some((0, 4)));
+    assert_eq!(manifest.compute_committee_loads()[0].member_count, 4);
 }
 
 proptest! {

@@ -58,16 +58,17 @@ pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
         ),
     ];
     let applicable = conditions.into_iter().filter(|(applies, _)| *applies);
-    let small_committee = manifest
-        .find_small_committee(None)
-        .map(|(committee, count)| {
+    let small_committees = ((0..).zip(manifest.compute_committee_loads()))
+        .filter(|(_, load)| (1..manifest.get_min_home_members()).contains(&load.member_count))
+        .map(|(committee, load)| {
             format!(
-                "only {count} members query through committee {committee}, so its batches show \
-             that one of them asks"
+                "only {} members query through committee {committee}, so its batches show that \
+                 one of them asks",
+                load.member_count
             )
         });
     (applicable.map(|(_, text)| text.to_owned()))
-        .chain(small_committee)
+        .chain(small_committees)
         .collect()
 }
 

@@ -1,10 +1,14 @@
 //! Successor manifests.
 
-use nilhaven_manifest::{ManifestError, MemberId, RoutingEntry};
+use nilhaven_manifest::testing::generate_consortium;
+use nilhaven_manifest::{Manifest, ManifestError, MemberId, RoutingEntry};
 use nilhaven_setup::{
     ManifestChanges, Prerequisite, QuotaChange, SetupError,
     proposal::Proposal,
-    review::{MIN_ROUTING_NOTICE_MS, check_routing_notice, list_change_warnings, list_changes},
+    review::{
+        MIN_ROUTING_NOTICE_MS, check_routing_notice, list_change_warnings, list_changes,
+        list_warnings,
+    },
 };
 
 use crate::{create_consortium, list_names};
@@ -107,6 +111,21 @@ fn a_review_warns_once_when_a_member_ends_flag_details_for_everybody() {
     );
     draft.members[4].is_staged = true;
     assert_eq!(list_change_warnings(&draft, genesis), [""; 0]);
+}
+
+#[test]
+fn a_review_warns_of_a_committee_that_removals_have_left_small() {
+    let mut manifest = generate_consortium(10, 3, 2, 2, &mut rand::rng()).manifest;
+    manifest.routing[0].committee_count = 2;
+    manifest.assign_homes(None, true);
+    let warns = |manifest: &Manifest| {
+        let expected = "only 4 members query through committee 1";
+        (list_warnings(manifest).iter()).any(|warning| warning.starts_with(expected))
+    };
+    assert!(!warns(&manifest));
+    manifest.members.pop();
+    manifest.reassign_cohorts();
+    assert!(warns(&manifest));
 }
 
 #[test]
