@@ -45,3 +45,18 @@ Only `[tuning]` keys that no state depends on can change. A variant inherits its
 
 The first version asked for a recording three times within 3 s of its end. On a saturated machine, the nodes that read `/proc` on a thread of low priority took longer, and their traces were missing.
 The route now tells a recording in progress from none.
+
+The first run on 141 machines showed two more faults. The sum of all interfaces gave 66,000 packets a second at an aggregator whose busiest interface sent about 19,000, because a tunnel has several.
+And a successor that takes a query over gets no submission, so its steps had no cut-off, and some of its losses were listed under a wrong step. They now have rows of their own.
+
+## Cost
+
+| on one core, best of 200 rounds | off | on |
+|---|---|---|
+| an event, with its clock reading | 2.5 ns | 61 ns |
+| counting a message | 2.5 ns | 32 ns |
+
+An event takes about 15 bytes. In that run, national.toml for 40 s, the nodes received 591,000 messages a second, and a run's trace file had 132 MB. That gives about 220,000 events a second,
+and so an estimated 1.5 µs of a query's 3,085 µs. The estimate leaves out cache misses, which would have to make each hook 20 times slower to reach 1%.
+
+Alternating the trace every few seconds in one local run, with 20 members at 6,000 queries/s, showed nothing: other work kept over 250 threads runnable on the 32 cores, and the members' 2.3 to 3.7 cores without the trace enclose the 2.4 to 2.8 with it, until the run collapsed.

@@ -36,7 +36,7 @@ pub struct MachineUse {
     pub core_count: u32,
     /// The time of all CPUs in user mode, in the kernel, idle with disk I/O pending, stolen and idle.
     pub cpu_times: [Micros; 5],
-    /// The packets that its interfaces have sent.
+    /// The packets that its busiest interface has sent. A sum would count those of a tunnel several times.
     pub sent_packets: u64,
     /// The TCP segments that it has sent again.
     pub retransmitted_segments: u64,

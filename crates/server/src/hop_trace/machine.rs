@@ -13,7 +13,8 @@ const REPORTED_THREAD_COUNT: usize = 8;
 pub(super) struct MachineCounters {
     core_count: u32,
     cpu_ticks: [u64; 5],
-    sent_packets: u64,
+    /// By interface.
+    sent_packets: HashMap<String, u64>,
     retransmitted_segments: u64,
     /// The name and the ticks of each thread, by its ID.
     threads: HashMap<i32, (String, u64)>,
@@ -26,10 +27,10 @@ impl MachineCounters {
         } = KernelStats::current()?;
         let [irq, softirq, iowait, steal] =
             [total.irq, total.softirq, total.iowait, total.steal].map(Option::unwrap_or_default);
-        let sent_packets = procfs::net::dev_status()?
-            .values()
-            .map(|device| device.sent_packets)
-            .sum();
+        let devices = procfs::net::dev_status()?.into_iter();
+        let sent_packets = devices
+            .map(|(name, device)| (name, device.sent_packets))
+            .collect();
         // `procfs::net::snmp` fails on a kernel without UDP-Lite.
         let snmp = std::fs::read_to_string("/proc/net/snmp")?;
         let mut rows = snmp.lines().filter_map(|line| line.strip_prefix("Tcp: "));
@@ -75,15 +76,38 @@ impl MachineCounters {
         }));
         threads.sort_unstable_by_key(|thread| Reverse(thread.1));
         threads.truncate(REPORTED_THREAD_COUNT);
+        let packet_counts = self.sent_packets.iter().map(|(name, count)| {
+            count.saturating_sub(earlier.sent_packets.get(name).copied().unwrap_or(0))
+        });
         MachineUse {
             core_count: self.core_count,
             cpu_times: std::array::from_fn(|index| {
                 convert_ticks(self.cpu_ticks[index], earlier.cpu_ticks[index])
             }),
-            sent_packets: self.sent_packets.saturating_sub(earlier.sent_packets),
+            sent_packets: packet_counts.max().unwrap_or(0),
             retransmitted_segments: (self.retransmitted_segments)
                 .saturating_sub(earlier.retransmitted_segments),
             busiest_threads: threads,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packet_that_passes_a_tunnel_counts_once() {
+        let create_counters = |counts: [u64; 3]| MachineCounters {
+            sent_packets: ["lo", "tunnel", "ethernet"]
+                .map(String::from)
+                .into_iter()
+                .zip(counts)
+                .collect(),
+            ..MachineCounters::read().unwrap()
+        };
+        let earlier = create_counters([9_000, 100, 200]);
+        let machine = create_counters([9_010, 600, 680]).subtract_counters(&earlier);
+        assert_eq!(machine.sent_packets, 500);
     }
 }

@@ -165,7 +165,7 @@ impl TimeTable {
     /// Returns the rows of the machines' times and packets, and those of their threads.
     fn list_machine_rows(&self) -> [Rows; 2] {
         let mut rows = vec![
-            create_row!("% of a machine's time"; ..CPU_STATE_NAMES, "packets/s sent", "retransmissions/s"),
+            create_row!("% of a machine's time"; ..CPU_STATE_NAMES, "packets/s sent by the busiest interface", "retransmissions/s"),
         ];
         let mut thread_rows = vec![create_row!(
             "busiest thread of its name, % of a core",

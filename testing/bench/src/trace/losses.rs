@@ -85,7 +85,7 @@ impl Tracer<'_> {
         loss.coordinator = coordinator.map(|node| index.nodes[node].name.clone());
         loss.step_times_ms[0] = served.evaluation_time.map(|time_us| time_us as f64 / 1e3);
         let delays_us = attempt
-            .and_then(|attempt| self.list_step_delays_us(attempt))
+            .and_then(|attempt| self.list_step_delays_us(query, attempt))
             .unwrap_or_default();
         for (time_ms, delay_us) in loss.step_times_ms[1..].iter_mut().zip(delays_us) {
             *time_ms = delay_us.map(|delay_us| delay_us as f64 / 1e3);
@@ -93,7 +93,10 @@ impl Tracer<'_> {
         loss.last_step = match (served.outcome, served.timed_out_in, attempt) {
             (TracedOutcome::Verdict { .. }, ..) => "verdict left its gateway, but arrived late",
             (_, Some(Stage::Blocked | Stage::Forwarded), _) => "gateway reached no committee",
-            (_, Some(Stage::Evaluation), _) => "waited for OPRF servers",
+            (_, Some(Stage::Evaluation), Some(_)) => {
+                "waited for OPRF servers, though another request had submitted it"
+            }
+            (_, Some(Stage::Evaluation), None) => "waited for OPRF servers",
             (.., Some(attempt)) => {
                 self.find_coordinator_step(attempt, delays_us, served.timed_out_in)
             }
@@ -110,8 +113,10 @@ impl Tracer<'_> {
     }
 
     /// Returns how long after its cut-off the query of `attempt` reached each of the coordinator's steps.
-    fn list_step_delays_us(&self, attempt: &Attempt) -> Option<[Option<i64>; 5]> {
-        let [submitted, cut_off] = attempt.submission?;
+    fn list_step_delays_us(&self, query: u64, attempt: &Attempt) -> Option<[Option<i64>; 5]> {
+        // A successor has the cut-off of the coordinator that got the submission.
+        let mut attempts = [attempt].into_iter().chain(self.index.iter_attempts(query));
+        let [submitted, cut_off] = attempts.find_map(|attempt| attempt.submission)?;
         let (closed, closing) = self.index.get_closing(attempt).unzip();
         let create_stamp = |time| self.index.create_stamp(attempt.node, time);
         let steps = [
@@ -123,7 +128,10 @@ impl Tracer<'_> {
             closed,
             attempt.proposed,
         ];
-        Some(steps.map(|step| step.map(|stamp: Stamp| stamp.time_us - cut_off.time_us)))
+        let measure_delay_us = |step: Option<Stamp>| {
+            Some((self.clocks.measure_ms(cut_off, step?)? * 1e3).round() as i64)
+        };
+        Some(steps.map(measure_delay_us))
     }
 
     /// Names the first step of `attempt` that was late or did not happen.
@@ -136,7 +144,12 @@ impl Tracer<'_> {
         let [submitted, batched, quorum, closed, proposed] =
             delays_us.map(|delay_us| delay_us > Some(LATE_STEP_US));
         let closing = self.index.get_closing(attempt).map(|(_, closing)| closing);
+        let [submitted_us, batched_us, ..] = delays_us;
+        let is_takeover = attempt.submission.is_none()
+            || batched_us.is_some_and(|time_us| Some(time_us) < submitted_us);
         match (closing, attempt.proposed) {
+            (_, Some(_)) if is_takeover => "taken over by a successor, and proposed too late",
+            (_, None) if is_takeover => "taken over by a successor, and never proposed",
             _ if submitted => "submission arrived after its cut-off",
             (None, None) if attempt.rejection.is_some() => "rejected by its coordinator",
             (None, None) => "never left its batch",
@@ -150,7 +163,6 @@ impl Tracer<'_> {
             _ if closed => "batch had k members, but closed late",
             (_, None) => "waited for promises, and was never proposed",
             _ if proposed => "waited for promises",
-            _ if attempt.submission.is_none() => "proposed by a successor, too late",
             _ if stage == Some(Stage::Opening) => {
                 "proposed in time; fewer than t shares arrived in time"
             }

@@ -331,7 +331,7 @@ fn each_lost_query_has_its_last_step_although_none_is_sampled() {
             "submission did not reach its coordinator",
         ),
         (
-            change_steps(|steps| steps.submitted = Some(160)),
+            change_steps(|steps| (steps.submitted, steps.batched) = (Some(160), 161)),
             collection,
             "submission arrived after its cut-off",
         ),
@@ -422,6 +422,37 @@ fn each_lost_query_has_its_last_step_although_none_is_sampled() {
     assert_eq!(
         (table.last_steps[0].last_step, table.last_steps[0].queries),
         ("batch waited for k members", 2)
+    );
+}
+
+#[test]
+fn a_successors_steps_count_from_the_cut_off_at_the_first_coordinator() {
+    let mut scenario = Scenario::new();
+    let outcome = Outcome::Refusal {
+        is_final: false,
+        cause: RefusalCause::QuorumUnreachable,
+    };
+    let query = scenario.add_record(190, outcome);
+    let steps = Steps {
+        closed: None,
+        proposed: None,
+        ..PROMPT_STEPS
+    };
+    scenario.add_steps(query, steps, 189, Some(Stage::Collection));
+    scenario.add_event(
+        ACCEPTOR,
+        START_MS + CUT_OFF_MS + 25,
+        Event::Proposed(vec![query]),
+    );
+    let loss = &scenario.create_table(u32::MAX).lost_queries[0];
+    assert_eq!(
+        loss.last_step,
+        "taken over by a successor, and proposed too late"
+    );
+    assert_eq!(loss.coordinator.as_deref(), Some("node1"));
+    assert!(
+        (loss.step_times_ms[5].unwrap() - 25.0).abs() < 0.6,
+        "{loss:?}"
     );
 }
 
