@@ -56,7 +56,7 @@ And a successor that takes a query over gets no submission, so its steps had no 
 | an event, with its clock reading | 2.5 ns | 61 ns |
 | counting a message | 2.5 ns | 32 ns |
 
-An event takes about 15 bytes. In that run, national.toml for 40 s, the nodes received 591,000 messages a second, and a run's trace file had 132 MB. That gives about 220,000 events a second,
+An event takes about 15 bytes. In that run, national.toml for 40 s, the nodes received 591,000 messages a second, and its trace file had 132 MB (it may have been that of a shorter run). That gives about 220,000 events a second,
 and so an estimated 1.5 µs of a query's 3,085 µs. The estimate leaves out cache misses, which would have to make each hook 20 times slower to reach 1%.
 
 Alternating the trace every few seconds in one local run, with 20 members at 6,000 queries/s, showed nothing: other work kept over 250 threads runnable on the 32 cores, and the members' 2.3 to 3.7 cores without the trace enclose the 2.4 to 2.8 with it, until the run collapsed.
