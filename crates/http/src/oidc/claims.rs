@@ -89,7 +89,7 @@ pub(super) fn verify_token(
         return Err("has the header `crit`, which is not supported".into());
     }
     check_recipient(&claims, snapshot, settings)?;
-    check_token_type(&header, &claims, settings)?;
+    check_token_type(&header, &claims, snapshot, settings)?;
     let keys = (snapshot.keys.iter())
         .filter(|key| header.kid.is_none() || key.common.key_id == header.kid)
         .filter_map(|key| DecodingKey::from_jwk(key).ok());
@@ -131,6 +131,7 @@ fn check_recipient(
 fn check_token_type(
     header: &Header,
     claims: &Value,
+    snapshot: &Snapshot,
     settings: &OidcSection,
 ) -> Result<(), TokenFault> {
     const OTHER_TYPES: [&str; 7] = [
@@ -157,7 +158,8 @@ fn check_token_type(
         return Err("is an ID, logout or refresh token, by its `typ` or `token_use`".into());
     }
     let has_claim = |name: &str| claims.get(name).is_some();
-    if has_claim("c_hash") || (has_claim("at_hash") && !is_dex_access_token(claims, settings)) {
+    let allows_at_hash = snapshot.metadata.may_be_dex() && is_dex_access_token(claims, settings);
+    if has_claim("c_hash") || (has_claim("at_hash") && !allows_at_hash) {
         return Err("is an ID token, by its `at_hash` or `c_hash`".into());
     }
     Ok(())

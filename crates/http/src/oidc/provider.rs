@@ -42,6 +42,14 @@ pub(super) struct Metadata {
     pub token_endpoint: Option<Url>,
 }
 
+impl Metadata {
+    /// Returns whether the keys are at `ISSUER/keys`, as in every version of Dex.
+    pub fn may_be_dex(&self) -> bool {
+        let path = (self.jwks_uri.as_str()).strip_prefix(self.issuer.trim_end_matches('/'));
+        path == Some("/keys")
+    }
+}
+
 /// The result of one successful fetch.
 pub(super) struct Snapshot {
     pub metadata: Metadata,

@@ -47,6 +47,8 @@ impl SigningKey {
 pub struct ProviderState {
     pub keys: Vec<Value>,
     pub access_token_issuer: Option<&'static str>,
+    /// What `jwks_uri` appends to the issuer.
+    pub keys_path: &'static str,
     /// The only ones of a response, which has no `Date` by default.
     pub response_headers: HeaderMap,
     pub last_request_headers: HeaderMap,
@@ -90,7 +92,7 @@ impl MockProvider {
         let state = self.state.lock();
         let body = json!({
             "issuer": self.issuer, "access_token_issuer": state.access_token_issuer,
-            "jwks_uri": self.issuer, "keys": state.keys,
+            "jwks_uri": format!("{}{}", self.issuer, state.keys_path), "keys": state.keys,
         });
         let mut response = hyper::Response::builder()
             .status(if state.is_down { 503 } else { 200 })

@@ -65,24 +65,26 @@ async fn check_token_with_keys(node: &TestNode, token: &str) -> (u16, String) {
 
 #[tokio::test]
 async fn token_with_at_hash_passes_only_in_the_form_of_a_dex_access_token() {
-    let (provider, key) = start_provider().await;
-    let node = start_node(provider.create_settings()).await;
-    for (claim, value, expected_status) in [
-        ("nonce", json!("n-1"), 200),
-        ("c_hash", json!("kT8vYcLr5aWgx3Qm0b1fN2"), 401),
-        ("auth_time", json!(1_700_000_000), 401),
-        ("amr", json!(["pwd"]), 401),
-        ("azp", json!("api"), 401),
-        ("azp", Value::Null, 401),
-        ("aud", json!(["api"]), 401),
+    for (keys_path, claim, value, expected_status) in [
+        ("/keys", "nonce", json!("n-1"), 200),
+        ("/v1/keys", "nonce", json!("n-1"), 401),
+        ("/keys", "c_hash", json!("kT8vYcLr5aWgx3Qm0b1fN2"), 401),
+        ("/keys", "auth_time", json!(1_700_000_000), 401),
+        ("/keys", "amr", json!(["pwd"]), 401),
+        ("/keys", "azp", json!("api"), 401),
+        ("/keys", "azp", Value::Null, 401),
+        ("/keys", "aud", json!(["api"]), 401),
     ] {
+        let (provider, key) = start_provider().await;
+        provider.state.lock().keys_path = keys_path;
+        let node = start_node(provider.create_settings()).await;
         let mut claims = provider.create_claims();
         claims["aud"] = json!(["api", "console"]);
         claims["azp"] = json!("console");
         claims["at_hash"] = json!("x3Qm0b1fN2kT8vYcLr5aWg");
         claims[claim] = value;
         let (status, detail) = check_token_with_keys(&node, &key.sign_claims(&claims)).await;
-        assert_eq!(status, expected_status, "{claim}: {detail}");
+        assert_eq!(status, expected_status, "{keys_path} {claim}: {detail}");
     }
 }
 
