@@ -134,6 +134,24 @@ def test_edit_form_names_a_suspension_and_accepts_an_empty_date(cluster, page):
     expect(form.locator(".suspension")).to_be_hidden()
 
 
+def test_open_edit_form_follows_the_decisions_of_a_dispute(cluster, page):
+    node = cluster.members[5][0]
+    save_report(node, "case-5", "followed@mail.net")
+    open_dispute(cluster.members[4][0], "c-5", "followed@mail.net")
+    wait_for_disputes(node, 1)
+    sign_in(page, node)
+    form, queue = page.locator("#report-form"), page.locator("#incoming-disputes")
+    page.locator("#recent-reports").get_by_role("button", name="Edit").click()
+    expect(form.get_by_label("Report ID")).to_have_value("case-5")
+    form.get_by_label("Category").select_option("other")
+    queue.get_by_role("button", name="Suspend").click()
+    expect(form.locator(".suspension")).to_contain_text("A dispute suspends followed@mail.net")
+    queue.get_by_role("button", name="Uphold").click()
+    page.get_by_role("button", name="Uphold reports").click()
+    expect(form.locator(".suspension")).to_be_hidden()
+    expect(form.get_by_label("Category")).to_have_value("other")
+
+
 def test_reused_dispute_id_is_not_called_opened(cluster, page):
     node = cluster.members[4][0]
     open_dispute(node, "reused", "nobody@mail.net")

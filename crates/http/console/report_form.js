@@ -30,6 +30,15 @@ function describeSuspension(report) {
   return [createStateBadge(report), createElement("span", "", text)];
 }
 
+/** The fields keep the revision that the user has opened. A retracted report has no suspension. */
+async function updateSuspension(reportIds) {
+  const edited = editing;
+  if (!reportIds.includes(edited?.report.report_id)) return;
+  const request = (edited.latestRequest = callApi("GET", getReportPath(edited.report.report_id)));
+  const report = await request.catch((error) => (error.code === "report_retracted" ? {} : null));
+  if (report && editing?.latestRequest === request) form.querySelector(".suspension").replaceChildren(...describeSuspension(report));
+}
+
 function setMode(newEditing) {
   [editing, hasDraft] = [newEditing, false];
   form.querySelector("h2").textContent = editing ? "Edit a report" : NEW_REPORT_TITLE;
@@ -158,6 +167,7 @@ export function initializeReportForm(schemas) {
     form.reset();
     clearResult(form);
   });
+  watchReportChanges(form, updateSuspension);
   // The result may still say that the report counts.
   watchReportChanges(form, (reportIds) => reportIds.includes(form.querySelector(".outcome code")?.textContent) && clearResult(form));
 }
