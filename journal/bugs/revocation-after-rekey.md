@@ -11,12 +11,17 @@ which gave the status "not revoked". The earlier fix had assumed that lists belo
 |---|---|
 | refuse such a list | The revocation waits for the operator, and the old key's clients have no list for good. |
 | any list of the name revokes and gives a status | A stale list of the old key would admit the revoked clients of the new one. |
-| **any list of the name revokes; only one of the issuing key, or of a later key in `client_ca`, gives a status** | An error in the first rule rejects, and the second still needs a trusted signature. |
+| any list of the name revokes; one of the issuing key, or of a later key in `client_ca`, gives a status | Built first, with a warning. If a CA has a list for each key and the operator omits the old one, that key's revoked clients get 200; 0.7.0 rejected them. |
+| a later key's list gives a status if it has an entry from before that key's start | No evidence while nothing was revoked before the rekey, and CA certificates are backdated. |
+| **any list of the name revokes; only one of the issuing key gives a status, unless the operator sets `client_crl_covers_earlier_keys`** | Every omission rejects, and `config check` names it. |
 
 webpki now only parses a list, and verifies one signature for each list and key. That also removed the second path building of each handshake, and lets a distribution point be a directory name, which `crl/types.rs` never matches.
 
-**Cost.** A CA that reuses serial numbers after a rekey, against RFC 5280, has innocent clients rejected. If a CA publishes a list for each key and the operator omits the old one, that key's revoked clients are admitted.
-The files cannot show that, except by the CA version extension of Active Directory Certificate Services, which is honoured. `config check` and each reload warn whenever one key's list serves another.
+**Cost.** A CA that reuses serial numbers after a rekey, against RFC 5280, has innocent clients rejected. So have unrelated CAs with one name and sequential serial numbers.
+
+**Why the operator must say it.** "The only list, signed by the new key" and "the new key's list, while the old key's is omitted" can be the same bytes: only Active Directory Certificate Services marks its lists, with the CA version extension.
+A running node has more evidence, the old list. So SIGHUP keeps that list if one of the same scope has a higher CRL number and all its entries, and a rekey causes no outage before the operator has seen the alert.
+What remains: a CA with a list for each key, one counter for both, and no entry in the old key's last loaded list looks continued too. That list then stays in use, like any that is not renewed, until a restart, while the metric is set.
 
 ## What a node cannot use
 
@@ -33,6 +38,6 @@ An expired policy CA that clients need looks exactly like an expired cross-signe
 ## Dex
 
 `newAccessToken` in Dex's `server/oauth2.go` calls `newIDToken` with a random access token, so `at_hash` proves nothing there. Dropping the rule would admit other providers' ID tokens, and a setting would leave Dex broken by default.
-So `at_hash` passes only in the shape that Dex gives a token for another client. `c_hash` and the claims about the sign-in still mark an ID token. An ID token of that exact shape passes; it names the API as its audience, and has the same roles.
+So `at_hash` passes only in the shape that Dex gives a token for another client. `c_hash` and the claims about the sign-in still mark an ID token. That is also the shape of a minimal ID token with two audiences (OpenID Connect Core, section 2), so the provider's `jwks_uri` must be Dex's `ISSUER/keys` too. Such a provider's ID token of that exact shape passes; it names the API as its audience, and has the same roles.
 
 **Tests.** `crates/transport/tests/client_trust.rs`, `tests/api/test_client_certificates.py` and `token_with_at_hash_passes_only_in_the_form_of_a_dex_access_token`.

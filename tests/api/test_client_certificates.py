@@ -219,7 +219,7 @@ def run_config_check(node, *options):
     return subprocess.run([*command, *options], capture_output=True, text=True)
 
 
-def test_list_of_the_new_key_revokes_after_a_rekey(node, directory):
+def test_list_of_the_new_key_revokes_after_a_rekey(node, directory, restart_node):
     def has_failed():
         return read_metric(node, directory, "tls_reload_failed") == 1
 
@@ -230,16 +230,28 @@ def test_list_of_the_new_key_revokes_after_a_rekey(node, directory):
         run_openssl(directory, f"{CA_COMMAND} -revoke before-rekey.pem")
         run_openssl(directory, f"{new_ca_command} -gencrl -out crl.pem")
         wait_until(has_failed)
-        assert "the CA's new certificate" in run_config_check(node).stderr
+        assert "add that key's certificate" in run_config_check(node).stderr
         assert not is_name_accepted(node, directory, "before-rekey")
         assert is_name_accepted(node, directory, "client")
 
+        # The files do not show whether the CA has another list for the earlier key.
         concatenate_files(directory, "client-ca.pem", ["ca.pem", "new-ca.pem"])
-        os.kill(node.pid, signal.SIGHUP)
-        wait_until(lambda: not has_failed())
-        assert run_config_check(node).returncode == 0
+        assert "client_crl_covers_earlier_keys" in run_config_check(node).stderr
+        restart_node(node, ca_file=directory / "ca.pem")
+        assert has_failed()
+        assert not is_name_accepted(node, directory, "client")
+
+        with restore_file(node.config):
+            node.config.write_text(
+                node.config.read_text() + "client_crl_covers_earlier_keys = true\n"
+            )
+            assert run_config_check(node).returncode == 0
+            restart_node(node, ca_file=directory / "ca.pem")
+        wait_until(lambda: is_name_accepted(node, directory, "client"))
+        assert not has_failed()
         assert not is_name_accepted(node, directory, "before-rekey")
-        assert is_name_accepted(node, directory, "client")
+    restart_node(node, ca_file=directory / "ca.pem")
+    wait_until(lambda: is_name_accepted(node, directory, "client"))
 
 
 def test_distribution_point_may_be_a_directory_name(node, directory):

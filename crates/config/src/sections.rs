@@ -92,6 +92,9 @@ pub struct TlsFiles {
     pub client_ca: Option<PathBuf>,
     /// The PEM revocation lists of the issuers of those certificates.
     pub client_crl: Option<PathBuf>,
+    /// States that each CA with several keys has one revocation list for all of them, which its newest key signs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub client_crl_covers_earlier_keys: bool,
 }
 
 impl HttpSection {
@@ -116,6 +119,7 @@ impl HttpSection {
         let Some(TlsFiles {
             client_ca: Some(ca_path),
             client_crl,
+            client_crl_covers_earlier_keys,
             ..
         }) = &self.tls
         else {
@@ -127,12 +131,14 @@ impl HttpSection {
         };
         let lists = client_crl.as_ref().map_or(Ok(Vec::new()), load_lists)?;
         let trust = ClientTrust::new(&load_certificates(ca_path)?, &lists);
-        trust.map(Some).map_err(|error| match (&error, client_crl) {
+        let mut trust = trust.map_err(|error| match (&error, client_crl) {
             (ClientTrustError::RevocationList(..), Some(path)) => {
                 ConfigError::describe_malformed(path, error.to_string())
             }
             _ => ConfigError::describe_malformed(ca_path, error.to_string()),
-        })
+        })?;
+        trust.lists_cover_earlier_keys = *client_crl_covers_earlier_keys;
+        Ok(Some(trust))
     }
 
     fn validate(&self) -> Result<(), ConfigError> {

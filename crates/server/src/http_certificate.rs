@@ -183,14 +183,17 @@ impl CertificateReloader {
         let trust = tokio::task::spawn_blocking(move || http.load_client_trust()).await??;
         let mut trust = trust.context("http.tls.client_ca is not set")?;
         self.review_client_trust(&trust);
-        if trigger != Trigger::Signal || self.is_trust_unusable {
-            let list_count = trust.inherit_revocations(&verifier.get_trust());
-            if list_count > 0 {
-                tracing::warn!(
-                    list_count,
-                    "http.tls.client_crl lacks earlier revocation lists, which stay in use until SIGHUP"
-                );
-            }
+        let previous = verifier.get_trust();
+        let (list_count, end) = match trigger {
+            Trigger::Signal if !self.is_trust_unusable => (0, ""),
+            Trigger::Signal => (trust.inherit_continued_lists(&previous), "a restart"),
+            _ => (trust.inherit_revocations(&previous), "SIGHUP"),
+        };
+        if list_count > 0 {
+            tracing::warn!(
+                list_count,
+                "http.tls.client_crl lacks earlier revocation lists, which stay in use until {end}"
+            );
         }
         verifier.set_trust(trust);
         Ok(())

@@ -23,6 +23,8 @@ pub struct ClientTrust {
     pub(crate) revocation_lists: Vec<Arc<RevocationList>>,
     /// The certificates that are no anchors, because they or their issuers are revoked.
     revoked_cas: Vec<CertificateDer<'static>>,
+    /// Whether the list of a CA's later key gives the status of the clients of its earlier keys. No list shows that.
+    pub lists_cover_earlier_keys: bool,
 }
 
 /// Why a [`ClientTrust`] could not be created, or rejects all clients of a CA. Items are numbered from 1.
@@ -34,7 +36,7 @@ pub enum ClientTrustError {
     /// A revocation list is malformed, or of an unsupported kind.
     #[error(
         "revocation list {0} is unusable: {1}; expected a complete list of version 2, \
-         which `openssl ca -gencrl` writes if `crlnumber` is configured"
+         which `openssl ca -gencrl` writes if `crlnumber` is configured; an issuing distribution point needs a full name"
     )]
     RevocationList(usize, Error),
     /// No certificate of this CA can be verified.
@@ -74,6 +76,7 @@ impl ClientTrust {
             anchors: authorities.iter().map(|ca| ca.anchor.clone()).collect(),
             authorities,
             revoked_cas: Vec::new(),
+            lists_cover_earlier_keys: false,
         };
         trust.remove_revoked_anchors();
         Ok(trust)
@@ -111,8 +114,9 @@ impl ClientTrust {
             } else if !lists.iter().any(|list| list.is_for_clients()) {
                 "its revocation lists are only for CAs, or have neither a URI nor a directory name as their distribution point"
             } else {
-                "no revocation list is signed by the key of one of its certificates, or for that key by a later one; \
-                 add the list of each key, or the CA's new certificate to http.tls.client_ca"
+                "one of its keys has signed no revocation list; add the latest list of each key. If the CA signs its only \
+                 list with its newest key, add that key's certificate to http.tls.client_ca, and set \
+                 http.tls.client_crl_covers_earlier_keys = true"
             };
             return refuse_lists(&ca.name, cause);
         }
@@ -135,15 +139,6 @@ impl ClientTrust {
                      a client certificate with such a signature is rejected"
                 ));
             }
-            let lists = || self.iter_lists(ca.get_subject());
-            if lists().any(|list| self.is_list_of(list, ca))
-                && !lists().any(|list| list.is_signed_by(ca))
-            {
-                warnings.push(format!(
-                    "the clients of an earlier key of {name} are checked against the revocation list of a later key; \
-                     if the CA publishes a list for each key, add that of the earlier key to http.tls.client_crl"
-                ));
-            }
         }
         warnings
     }
@@ -162,13 +157,9 @@ impl ClientTrust {
     /// Adds the lists of `previous` that none of `self` replaces, and returns their number. Only the same
     /// list or a successor replaces one, so files that are half written end no revocation.
     pub fn inherit_revocations(&mut self, previous: &Self) -> usize {
-        let inherited_lists =
-            Vec::from_iter(previous.revocation_lists.iter().filter(|list| {
-                !(self.revocation_lists.iter()).any(|other| other.can_replace(list))
-            }));
+        let inherited_lists = self.list_unreplaced_lists(previous);
         let inherited_count = inherited_lists.len();
-        self.revocation_lists
-            .extend(inherited_lists.into_iter().cloned());
+        self.revocation_lists.extend(inherited_lists);
         for ca in &previous.revoked_cas {
             if !self.revoked_cas.contains(ca)
                 && self.authorities.iter().all(|other| other.der != *ca)
@@ -178,6 +169,24 @@ impl ClientTrust {
         }
         self.remove_revoked_anchors();
         inherited_count
+    }
+
+    /// Adds the lists of `previous` that a list of another key continues, and returns their number. The clients
+    /// of a CA that has moved its only list to a new key then work until a restart, while [`Self::check_usable`] reports the files.
+    pub fn inherit_continued_lists(&mut self, previous: &Self) -> usize {
+        let mut inherited_lists = self.list_unreplaced_lists(previous);
+        inherited_lists
+            .retain(|list| (self.revocation_lists.iter()).any(|other| other.continues(list)));
+        let inherited_count = inherited_lists.len();
+        self.revocation_lists.extend(inherited_lists);
+        inherited_count
+    }
+
+    fn list_unreplaced_lists(&self, previous: &Self) -> Vec<Arc<RevocationList>> {
+        (previous.revocation_lists.iter())
+            .filter(|list| !(self.revocation_lists.iter()).any(|other| other.can_replace(list)))
+            .cloned()
+            .collect()
     }
 
     /// Returns the subjects of the anchors.
@@ -289,12 +298,13 @@ impl ClientTrust {
         (self.revocation_lists.iter()).any(|list| list.revokes(certificate))
     }
 
-    /// Returns whether `list` is signed by the key of `issuer`, or by an anchor with its name that is no older.
-    /// After a rekey, many CAs sign their only list with the new key (RFC 5280, section 6.3.3, step f).
+    /// Returns whether `list` is signed by the key of `issuer`, or with [`Self::lists_cover_earlier_keys`] by an anchor with
+    /// its name that is no older. After a rekey, some CAs sign their only list with the new key, and others have one for each key.
     fn is_list_of(&self, list: &RevocationList, issuer: &Authority) -> bool {
         let is_successor = |ca: &Authority| ca.not_before_s >= issuer.not_before_s;
         list.is_signed_by(issuer)
-            || (!list.is_for_one_key
+            || (self.lists_cover_earlier_keys
+                && !list.is_for_one_key
                 && (self.authorities.iter()).any(|ca| is_successor(ca) && list.is_signed_by(ca)))
     }
 

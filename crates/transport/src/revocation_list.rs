@@ -8,12 +8,13 @@ use std::collections::HashMap;
 use parking_lot::Mutex;
 use rustls::pki_types::SignatureVerificationAlgorithm;
 use webpki::{CertRevocationList, Error, OwnedCertRevocationList, RawPublicKeyEntity};
-use x509_parser::asn1_rs::{Oid, oid};
+use x509_parser::asn1_rs::{FromDer, Oid, oid};
 use x509_parser::extensions::{DistributionPointName, GeneralName, ParsedExtension};
 use x509_parser::num_bigint::BigUint;
 use x509_parser::oid_registry::{
     OID_X509_EXT_CRL_DISTRIBUTION_POINTS, OID_X509_EXT_ISSUER_DISTRIBUTION_POINT,
 };
+use x509_parser::revocation_list::{RevokedCertificate, TbsCertList};
 
 use crate::client_authority::{Authority, find_signature_algorithms};
 
@@ -152,11 +153,25 @@ impl RevocationList {
             None => self.key_identifier.is_some() && self.key_identifier == other.key_identifier,
         };
         self.digest == other.digest
-            || (has_same_key
-                && self.get_issuer() == other.get_issuer()
-                && self.contents.issuing_distribution_point()
-                    == other.contents.issuing_distribution_point()
-                && self.sequence > other.sequence)
+            || (has_same_key && self.has_same_scope(other) && self.sequence > other.sequence)
+    }
+
+    /// Returns whether `self`, whatever its key, has the issuer, the scope and every entry of `other`, and a higher CRL number.
+    pub(crate) fn continues(&self, other: &Self) -> bool {
+        let has_entry = |entry: &RevokedCertificate<'_>| {
+            matches!(self.contents.find_serial(entry.raw_serial()), Ok(Some(_)))
+        };
+        !self.is_for_one_key
+            && self.has_same_scope(other)
+            && self.sequence.0 > other.sequence.0
+            && TbsCertList::from_der(&other.signed_part)
+                .is_ok_and(|(_, list)| list.revoked_certificates.iter().all(has_entry))
+    }
+
+    fn has_same_scope(&self, other: &Self) -> bool {
+        self.get_issuer() == other.get_issuer()
+            && self.contents.issuing_distribution_point()
+                == other.contents.issuing_distribution_point()
     }
 }
 

@@ -89,28 +89,31 @@ fn a_list_of_any_key_of_one_name_revokes() {
         }
     }
     assert!(trust.check_usable().is_ok() && trust.list_warnings().is_empty());
-    let trust = ClientTrust::new(&anchors, &lists[..1]).unwrap();
-    assert_eq!(
-        find_fault(&trust, &[issue_leaf(&new, 9)]),
-        Some(UnknownRevocationStatus)
-    );
-    assert!(trust.check_usable().is_err());
+    for (list, issuer_without_list) in lists.into_iter().zip([&new, &old]) {
+        let trust = ClientTrust::new(&anchors, &[list]).unwrap();
+        let fault = find_fault(&trust, &[issue_leaf(issuer_without_list, 9)]);
+        assert_eq!(fault, Some(UnknownRevocationStatus));
+        assert!(trust.check_usable().is_err());
+    }
 }
 
 #[test]
-fn after_a_rekey_the_list_of_the_new_key_gives_the_status_of_earlier_certificates() {
+fn the_list_of_a_new_key_gives_the_status_of_earlier_certificates_only_by_a_setting() {
     let root = create_authority("root", 1, None);
     let [old, new] = [2, 3].map(|serial| create_authority("ca", serial, Some(&root)));
     let chain = |serial_number| [issue_leaf(&old, serial_number), old.der().clone()];
     let previous = ClientTrust::new(&[root.der().clone()], &[create_list(&old, &[])]).unwrap();
-    for (anchors, has_status) in [
-        (vec![&old, &new], true),
-        (vec![&root, &new], true),
-        (vec![&old], false),
-        (vec![&root], false),
+    for (anchors, is_set, has_status) in [
+        (vec![&old, &new], false, false),
+        (vec![&root, &new], false, false),
+        (vec![&old, &new], true, true),
+        (vec![&root, &new], true, true),
+        (vec![&old], true, false),
+        (vec![&root], true, false),
     ] {
         let anchors = Vec::from_iter(anchors.iter().map(|ca| ca.der().clone()));
         let mut trust = ClientTrust::new(&anchors, &[create_list(&new, &[7])]).unwrap();
+        trust.lists_cover_earlier_keys = is_set;
         assert_eq!(find_fault(&trust, &chain(7)), Some(CertRevoked));
         let expected = (!has_status).then_some(UnknownRevocationStatus);
         assert_eq!(find_fault(&trust, &chain(8)), expected);
@@ -119,9 +122,41 @@ fn after_a_rekey_the_list_of_the_new_key_gives_the_status_of_earlier_certificate
         assert_eq!(find_fault(&trust, &chain(8)), None);
     }
     let anchors = [old.der().clone(), new.der().clone()];
-    let trust = ClientTrust::new(&anchors, &[create_list(&new, &[7])]).unwrap();
+    let mut trust = ClientTrust::new(&anchors, &[create_list(&new, &[7])]).unwrap();
+    assert!(trust.check_usable().is_err());
+    trust.lists_cover_earlier_keys = true;
     assert!(trust.check_usable().is_ok());
-    assert!(trust.list_warnings()[0].contains("an earlier key of CN=ca"));
+}
+
+#[test]
+fn a_deleted_list_stays_only_if_one_of_another_key_continues_it() {
+    let [old, new] = [1, 2].map(|serial_number| create_authority("ca", serial_number, None));
+    let other_ca = create_authority("other", 3, None);
+    let anchors = [&old, &new, &other_ca].map(|ca| ca.der().clone());
+    let create_trust = |issuer: &Authority, number, revoked: &[u64]| {
+        let list = create_list_parameters(number, revoked).signed_by(issuer);
+        ClientTrust::new(&anchors, &[list.unwrap().into()]).unwrap()
+    };
+    let previous = create_trust(&old, 5, &[7, 200]);
+    for (name, issuer, number, revoked, is_continued) in [
+        ("continued", &new, 6, &[7, 8, 200][..], true),
+        ("own numbers", &new, 5, &[7, 8, 200], false),
+        ("own entries", &new, 6, &[7, 8], false),
+        ("other name", &other_ca, 6, &[7, 8, 200], false),
+    ] {
+        let mut trust = create_trust(issuer, number, revoked);
+        let inherited_count = trust.inherit_continued_lists(&previous);
+        assert_eq!(inherited_count, usize::from(is_continued), "{name}");
+        let expected = (!is_continued).then_some(UnknownRevocationStatus);
+        assert_eq!(
+            find_fault(&trust, &[issue_leaf(&old, 9)]),
+            expected,
+            "{name}"
+        );
+        for &serial_number in revoked {
+            assert!(find_fault(&trust, &[issue_leaf(&old, serial_number)]).is_some());
+        }
+    }
 }
 
 #[test]
@@ -129,7 +164,8 @@ fn a_revoked_successor_gives_no_status() {
     let root = create_authority("root", 1, None);
     let [old, new] = [2, 3].map(|serial| create_authority("ca", serial, Some(&root)));
     let lists = [create_list(&new, &[]), create_list(&root, &[3])];
-    let trust = ClientTrust::new(&[old.der().clone(), new.der().clone()], &lists).unwrap();
+    let mut trust = ClientTrust::new(&[old.der().clone(), new.der().clone()], &lists).unwrap();
+    trust.lists_cover_earlier_keys = true;
     assert_eq!(
         find_fault(&trust, &[issue_leaf(&old, 9)]),
         Some(UnknownRevocationStatus)
@@ -171,7 +207,7 @@ fn files_are_unusable_exactly_if_a_ca_can_have_no_client() {
             vec![&ca],
             vec![&new_key],
             &ca,
-            Some("the CA's new certificate"),
+            Some("add that key's certificate"),
         ),
         (
             vec![&constrained],

@@ -71,6 +71,7 @@ pub(crate) fn write_node_config(
             private_key: HTTP_IDENTITY_PATH.into(),
             client_ca: None,
             client_crl: None,
+            client_crl_covers_earlier_keys: false,
         }),
     };
     // An aggregator node applies the delays of all its links to members.

@@ -135,6 +135,7 @@ fn generate_node(options: GenerateOptions) -> anyhow::Result<()> {
             private_key,
             client_ca: None,
             client_crl: None,
+            client_crl_covers_earlier_keys: false,
         }),
         listen: options.listen,
         store_peers: options.store_peers,
