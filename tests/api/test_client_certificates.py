@@ -254,6 +254,34 @@ def test_list_of_the_new_key_revokes_after_a_rekey(node, directory, restart_node
     wait_until(lambda: is_name_accepted(node, directory, "client"))
 
 
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_sighup_keeps_an_earlier_keys_list_only_if_it_is_continued(node, directory, is_continued):
+    def publish_list(command):
+        run_openssl(directory, f"{command} -gencrl -out next-crl.pem")
+        (directory / "next-crl.pem").rename(directory / "crl.pem")
+        os.kill(node.pid, signal.SIGHUP)
+
+    is_trusted = functools.partial(is_name_accepted, node, directory)
+    run_openssl(directory, f"{NEW_CERTIFICATE} -subj /CN=ca -out new-ca.pem -keyout new-ca.key")
+    new_ca_command = CA_COMMAND.replace("ca.pem", "new-ca.pem").replace("ca.key", "new-ca.key")
+    create_certificate(directory, "of-old-key", ISSUED_LEAF)
+    create_certificate(directory, "of-new-key", f"{LEAF} -CA new-ca.pem -CAkey new-ca.key")
+    with restore_file(directory / "crl.pem"), restore_file(directory / "client-ca.pem"):
+        concatenate_files(directory, "client-ca.pem", ["ca.pem", "new-ca.pem"])
+        with restore_file(directory / "index"):
+            run_openssl(directory, f"{CA_COMMAND} -revoke of-old-key.pem")
+            publish_list(CA_COMMAND)
+            wait_until(lambda: not is_trusted("of-old-key") and is_trusted("client"))
+        if is_continued:
+            run_openssl(directory, f"{CA_COMMAND} -revoke of-old-key.pem")
+        publish_list(new_ca_command)
+        wait_until(lambda: is_trusted("of-new-key"))
+        wait_until(lambda: bool(is_trusted("client")) == is_continued)
+        assert not is_trusted("of-old-key")
+    os.kill(node.pid, signal.SIGHUP)
+    wait_until(lambda: read_metric(node, directory, "tls_reload_failed") == 0)
+
+
 def test_distribution_point_may_be_a_directory_name(node, directory):
     points = "".join(
         f"[point{number}]\nfullname = dirName:name{number}\n[name{number}]\nCN = CRL{number}\n"
