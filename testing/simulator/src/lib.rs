@@ -32,8 +32,8 @@ pub use hardware::{Cores, Hardware, Steal};
 pub use levels::Levels;
 pub use link_model::{Delays, RoundTrips};
 pub use load::{
-    Failure, Load, LoadResult, PausedFractions, Pauses, Phase, QueryRecord, SlowLinks, Summary,
-    list_named_loads, run_load, run_seeds,
+    Committees, Failure, Load, LoadResult, PausedFractions, Pauses, Phase, QueryRecord, Region,
+    SlowLinks, Summary, list_named_loads, run_load, run_seeds,
 };
 pub use network::{Conditions, Frame};
 pub use request::{Request, create_value};

@@ -12,7 +12,7 @@ use crate::costs::Costs;
 use crate::frame_weight::FrameWeigher;
 use crate::hardware::StolenInterval;
 use crate::network::{Channel, Packet};
-use crate::{Hardware, SimulationRng, Steal};
+use crate::{Hardware, Region, SimulationRng, Steal};
 
 /// The round trips from three member sites to five aggregators, in milliseconds.
 const MEMBER_SITE_ROUND_TRIPS: [[Micros; 5]; 3] = [
@@ -49,9 +49,19 @@ pub enum RoundTrips {
     Sites,
     /// Member i and aggregator i are at site i modulo the size of this matrix.
     Matrix(&'static [Vec<Micros>]),
+    /// The same, but each committee's aggregators are at the sites of its region.
+    Regions(&'static [Vec<Micros>], &'static [Region]),
 }
 
 impl RoundTrips {
+    /// Returns the node whose round trips `node` shares.
+    fn find_representative(self, node: NodeId) -> NodeId {
+        match (self, node) {
+            (Self::Regions(..), NodeId::Aggregator { .. }) => node,
+            _ => get_first_node(node),
+        }
+    }
+
     fn draw_round_trip(self, pair: [NodeId; 2], rng: &mut SimulationRng) -> Micros {
         use NodeId::{Aggregator, Member};
         let (row, column) = match (self, pair) {
@@ -60,6 +70,16 @@ impl RoundTrips {
                 let [row, column] = pair.map(|node| match node {
                     Member { member, .. } => usize::from(member.0) % rows.len(),
                     Aggregator { aggregator, .. } => usize::from(aggregator) % rows.len(),
+                });
+                return rows[row][column];
+            }
+            (Self::Regions(rows, regions), _) => {
+                let [row, column] = pair.map(|node| match node {
+                    Member { member, .. } => usize::from(member.0) % rows.len(),
+                    Aggregator {
+                        aggregator,
+                        committee,
+                    } => regions[usize::from(committee)].aggregator_sites[usize::from(aggregator)],
                 });
                 return rows[row][column];
             }
@@ -218,7 +238,8 @@ impl LinkModel {
     ) -> Self {
         let mut round_trips = HashMap::default();
         for (first, second) in itertools::iproduct!(nodes, nodes) {
-            let pair @ [first, second] = [first.0, second.0].map(get_first_node);
+            let pair @ [first, second] =
+                [first.0, second.0].map(|node| delays.round_trips.find_representative(node));
             let is_linked = matches!(first, NodeId::Aggregator { .. }) && first != second;
             if is_linked && !round_trips.contains_key(&pair) {
                 let round_trip = delays.round_trips.draw_round_trip(pair, rng);
@@ -265,9 +286,12 @@ impl LinkModel {
         if let Some(served_at) = served_at.filter(|_| segment.has_left_sender) {
             return Progress::Received(self.reassemble_stream(segment), served_at);
         }
-        let wide_area = self
-            .round_trips
-            .get(&segment.packet.link.map(get_first_node));
+        let wide_area = self.round_trips.get(
+            &segment
+                .packet
+                .link
+                .map(|node| self.delays.round_trips.find_representative(node)),
+        );
         let round_trip = wide_area.map_or(LOCAL_ROUND_TRIP, |time| time + 2 * self.extra_delay)
             + self.slow_links.get(&segment.packet.link).unwrap_or(&0);
         let is_lost = wide_area.is_some() && rng.random_bool(self.delays.loss_probability);

@@ -1,6 +1,7 @@
 //! Open-loop traffic over realistic delays and finite cores, which shows latency and what a failure loses.
 
 mod admission;
+mod committees;
 mod geography;
 mod named;
 mod national;
@@ -15,6 +16,7 @@ use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::ScoringInjection;
 
+pub use self::committees::{Committees, Region};
 pub use self::named::list_named_loads;
 pub use self::run::{run_load, run_seeds};
 pub use self::summary::{LoadResult, QueryRecord, Summary};
@@ -161,6 +163,8 @@ pub struct Load {
     pub nodes_per_member: u8,
     /// The number of aggregators. [`RoundTrips::Sites`] has room for five.
     pub aggregator_count: u8,
+    /// The committees. Failures of aggregators assume that there is one.
+    pub committees: Committees,
     /// How many members stop before the traffic begins, after they have published their tables.
     pub absent_member_count: usize,
     /// A member without holders. Failures of random members hit it first.
@@ -217,6 +221,7 @@ impl Default for Load {
             min_responders: None,
             nodes_per_member: LOAD_NODES_PER_MEMBER,
             aggregator_count: 5,
+            committees: Committees::default(),
             absent_member_count: 0,
             uncovered_member: None,
             slow_member_count: 0,
@@ -278,20 +283,21 @@ impl Load {
         let scenario = Scenario {
             mode: Mode::Load(self.member_count),
             aggregator_count: self.aggregator_count,
-            committee_count: 1,
+            committee_count: 1 + self.committees.added_count,
             retention_s: 3_600,
         };
         match (self.uncovered_member, self.min_responders) {
-            (None, None) => Fixture::load(scenario),
+            (None, None) if scenario.committee_count == 1 => Fixture::load(scenario),
             _ => Fixture::generate_with_manifests(scenario, |manifests| {
                 (manifests.iter_mut()).for_each(|manifest| self.edit_manifest(manifest));
             }),
         }
     }
 
-    /// Applies `min_responders` and `uncovered_member` to `manifest`.
+    /// Applies `min_responders`, `uncovered_member` and `committees` to `manifest`.
     fn edit_manifest(&self, manifest: &mut Manifest) {
         manifest.min_responders = self.min_responders.unwrap_or(manifest.min_responders);
+        self.assign_committees(manifest);
         if let Some(member) = self.uncovered_member {
             let entry = &mut manifest.members[usize::from(member.0)];
             entry.declaration.holders = Some(NamedHolders::default());

@@ -4,6 +4,7 @@ use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::time::{MILLISECOND, SECOND};
 
 use super::admission::list_admission_loads;
+use super::committees::list_committee_loads;
 use super::geography::{EUROPE, UNITED_STATES};
 use super::national::list_national_loads;
 use super::{Failure, Load, PausedFractions, Pauses, Phase};
@@ -209,5 +210,8 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
     ];
     loads.extend(admission_loads);
     loads.extend(list_national_loads(scale));
+    let find_load = |name| loads.iter().find(|load| load.0 == name).map(|load| &load.1);
+    let [national, us] = ["national", "us"].map(|name| find_load(name).expect("it is listed"));
+    loads.extend(list_committee_loads(national, us));
     loads
 }
