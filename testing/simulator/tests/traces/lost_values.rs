@@ -516,3 +516,24 @@ fn added_committee_reopens_no_id_whose_loss_the_gateway_has_yet_to_date_or_to_se
         assert_request_expires(&mut cluster, request);
     }
 }
+
+#[test]
+fn node_that_loses_its_record_while_the_clocks_step_back_exempts_no_id_that_it_had_used() {
+    for former_offset_ms in [0, 30_000] {
+        let mut cluster = start_system(1);
+        set_clocks(&mut cluster, former_offset_ms);
+        cluster.run_for(2 * SECOND);
+        let unix_ms = (cluster.get_unix_ms()).saturating_add_signed(former_offset_ms);
+        let request = Request::new(QUERIER.0, unix_ms + MAX_FUTURE_MS - 1000, 0);
+        get_sums(run_request(&mut cluster, request));
+
+        set_clocks(&mut cluster, -5000);
+        let gateway = cluster.list_member_nodes(QUERIER)[0];
+        restart_together(&mut cluster, &[A[0], A[1], A[2], gateway], Replaced);
+        assert_no_second_value(&mut cluster, request, 45 * SECOND);
+        cluster.run_for(EXPIRY_TIME);
+        let expired = Outcome::Rejected(Rejection::Expired);
+        assert_eq!(run_request(&mut cluster, request), expired);
+        decide_request(&mut cluster, QUERIER);
+    }
+}

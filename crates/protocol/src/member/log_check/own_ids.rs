@@ -237,6 +237,6 @@ impl OwnIds {
         };
         let started_ms = (self.unix_ms).saturating_sub(now.saturating_sub(read_at) / MILLISECOND);
         let earlier_end_ms = first_ms.max(started_ms).saturating_add(MARGIN_MS);
-        (earlier_end_ms.max(used.get_loaded_end_ms(end_ms))).max(self.end_ms)..end_ms
+        (earlier_end_ms.max(used.get_earlier_end_ms(end_ms))).max(self.end_ms)..end_ms
     }
 }

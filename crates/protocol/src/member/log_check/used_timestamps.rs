@@ -37,23 +37,24 @@ struct Readings {
 pub(super) struct UsedTimestamps {
     /// This node's own openings, and all that precedes the clock's last step or this process.
     recorded: TimestampSet,
-    /// `recorded` at the start of this process.
-    loaded: TimestampSet,
+    /// What a process may have opened before the first reading of a running one: `recorded` at the start
+    /// of this process, and all that the clock allowed before a step back.
+    earlier: TimestampSet,
     readings: Option<Readings>,
 }
 
 impl UsedTimestamps {
     pub fn new(recorded: TimestampSet) -> Self {
         Self {
-            loaded: recorded.clone(),
+            earlier: recorded.clone(),
             recorded,
             readings: None,
         }
     }
 
-    /// Returns the end of the last range that earlier processes have recorded and that starts before `limit_ms`.
-    pub fn get_loaded_end_ms(&self, limit_ms: u64) -> u64 {
-        let mut ranges = self.loaded.list_ranges().iter();
+    /// Returns the end of the last range that earlier processes may have used and that starts before `limit_ms`.
+    pub fn get_earlier_end_ms(&self, limit_ms: u64) -> u64 {
+        let mut ranges = self.earlier.list_ranges().iter();
         (ranges.rfind(|range| range.start < limit_ms)).map_or(0, |range| range.end)
     }
 
@@ -68,7 +69,12 @@ impl UsedTimestamps {
             last,
             stepped_at: now,
         });
-        if readings.last.get_unix_ms(now).abs_diff(unix_ms) > MAX_DRIFT_MS {
+        let expected_ms = readings.last.get_unix_ms(now);
+        // A sibling that now starts without its record bounds its earlier IDs by the lower reading.
+        if expected_ms > unix_ms.saturating_add(MAX_DRIFT_MS) {
+            (self.earlier).insert_range(expected_ms..expected_ms.saturating_add(MARGIN_MS));
+        }
+        if expected_ms.abs_diff(unix_ms) > MAX_DRIFT_MS {
             self.recorded = self.list_older_than(0, now);
             readings.stepped_at = readings.last.read_at;
         }
