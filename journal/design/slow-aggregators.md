@@ -45,6 +45,21 @@ The two dips are collapses of seed 7, caused by the fourth row of the first tabl
 | the coordinator lacked k members at the cut-off | .0011 | 48, 81, 139, 158 |
 | late tokens | .0002 | 88, 127, 142, 170 |
 
+### Fresh seeds
+
+Seeds 30 to 33 at scale 1 were far worse: .89 to .99, with 6% refused by admission where two aggregators were slow. **The load had begun without slots.** Those batches, and then the slots' announcement, caused an episode whose delays and
+admission windows lasted for seconds. Seeds 30 to 34 of 2 s at scale 2, after 2 s of warm-up:
+
+| cumulative change | verdicts | worst seed | complete | p50, ms |
+|---|---|---|---|---|
+| the last row above | .9906 | .962 | .66 | 163 |
+| a large consortium keeps its slots while it is idle | .9943 | .983 | .79 | 158 |
+| a transfer that is late again moves on, and causes no batch | .9964 | .988 | .78 | 159 |
+| **ticks stay a slot apart while slots are skipped** | .9962 | .990 | .79 | 158 |
+
+Only the first change is beyond the noise. The second closes the last way from a queue to an extra batch, apart from takeovers. The third cut the transfers from 1.4% to 0.8% of the queries.
+The first costs a lone query up to a few slots, which was not measured.
+
 ## Separate machines
 
 One committee at 5,000/s on quiet hosts, with 0 to 8% stolen. The variants took turns within one run, for four periods each, and for three while one aggregator's process was stopped for 40% of the time.
@@ -63,7 +78,7 @@ A cell has the verdicts, the complete ones and the median in ms. The slots' owne
 
 - **Every aggregator keeps one slot, and gateways skip a slow one's.** A skipped slot sends no batch, so that node is relieved, and the others send no more batches than before. Nothing is planned or announced, so nothing oscillates:
   the node's delay is a mean over a second, and its share returns as that falls. By calculation, one gap makes the mean wait 1.1 ms longer than four even slots would.
-- **No query skips the slots.** One that has missed its slot is transferred to the peer whose slot decides it soonest, once. The coordinator tells the gateway, which then expects rejections from that peer.
+- **No query skips the slots.** One that has missed its slot is transferred to the peer whose slot decides it soonest. The coordinator tells the gateway, which then expects rejections from that peer.
 - **Small consortia keep their rules.** With the doubled weight and the earlier stall reports, 40 members sent 5% more frames and 7% more bytes, for no more verdicts.
 
 The choice of owners with its two thresholds, the budgets for extra batches and for announcements, the learned grace time and the longest wait for a slot are deleted.
@@ -77,4 +92,17 @@ The choice of owners with its two thresholds, the budgets for extra batches and 
 | a grace time of 4 ms instead of 2 | .995, and .67 complete | .995, .72 |
 | slots of 12 ms instead of 15 | .994, and .74 complete | .995, .72 |
 | an opening margin of up to 44 ms | .995, and .51 complete | .995, .72 |
+| with two slow aggregators: a query that is short of time ignores the doubled weight | .978 | .980 |
+| the same: a spare OPRF server however slow it is | .971 | .978 |
 | extra batches instead of transfers | .994, and 77 batches/s; the three quietest seeds lost .0016 to .0064 | .995, 68; .0003 to .0008 |
+
+## What stands in the way
+
+All of national.toml on separate machines, before the changes of "Fresh seeds", gave .9867 verdicts and .79 complete, in 163 ms. Three committees lost up to 0.6%. The fourth lost 2 to 10% at each coordinator: two of its aggregators had 18% and 38% stolen,
+and it also carries the standby tables.
+
+- **With two slow aggregators, no quorum and no slot is spare.** The largest class of losses had its tokens after 65 ms, and its batch 27 ms before the cut-off, and k members took 52 ms.
+- **A quarter of the losses were verdicts that had left their gateway,** mostly on a few member machines. No routing helps those.
+- **A query that waits until its cut-off has 32 ms for any pause.** 78% of the lost ones had closed there, against 5% of the typical ones. A longer margin costs more complete verdicts than it saves queries, so the second round must get shorter:
+  two thirds of the batches still end with a cover, which is asked for after 33 ms on average. Stall reports between an organization's committees are not built.
+- **Packets that do not depend on the queries** keep the simulated egress 60 to 70% busy. Of a committee's 115,000 frames a second, pings, statuses and fence replies are 17,000, and tables as many. A fence reply could share its status's frame.

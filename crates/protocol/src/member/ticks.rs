@@ -132,7 +132,8 @@ fn find_tick(
     let routes = context.links.list_routes(committee, 0, 0, now);
     let (route, link) = select_route(routes, 0, ready_at, now)?;
     match route.find_slot(link, ready_at) {
-        Some(slot) => Some(now + slot.wait),
+        // Ticks stay a slot apart while slots are skipped. Tokens that miss a later one would have waited twice.
+        Some(slot) => Some(now + slot.wait % route.schedule?.slot_length),
         None => (route.tick_interval > 0).then(|| now.max(last_tick_at + route.tick_interval)),
     }
 }

@@ -25,8 +25,11 @@ impl Coordinator {
         else {
             return Some(query);
         };
-        let candidates = (self.rotation.list_candidates(now))
-            .filter(|(number, _)| self.suspected & (1 << number) == 0);
+        let (local, cut_off) = (self.position.aggregator, query.submit.cut_off);
+        let candidates = (self.rotation.list_candidates(now)).filter(|&(number, _)| {
+            // A query that no slot can save stays here.
+            number == usize::from(local) || (now < cut_off && self.suspected & (1 << number) == 0)
+        });
         let slots = candidates.map(|(number, decision_time)| {
             let owner = number as u8;
             let arrival = now + self.peers.get_one_way_time(owner);
@@ -37,7 +40,6 @@ impl Coordinator {
             return Some(query);
         };
         query.submit.batch_at = Some(batch_at);
-        let local = self.position.aggregator;
         // A batch that is due anyway is the soonest.
         if owner == local || self.batch_timer.due_at <= batch_at {
             return Some(query);
@@ -61,7 +63,7 @@ impl Coordinator {
         None
     }
 
-    /// Coordinates the queries of `transfer`. They are not transferred again.
+    /// Coordinates the queries of `transfer`. Those that are late again move on.
     pub(super) fn handle_transfer(
         &mut self,
         sender: u8,
@@ -79,7 +81,9 @@ impl Coordinator {
             submit.batch_at = submit
                 .batch_at
                 .map(|time| time.saturating_add_signed(clock_offset));
-            self.handle_submission(query, now, outbox);
+            if let Some(query) = self.try_transfer_query(query, now.monotonic, outbox) {
+                self.handle_submission(query, now, outbox);
+            }
         }
     }
 }
