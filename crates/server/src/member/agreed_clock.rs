@@ -73,7 +73,7 @@ pub struct AgreedClock {
 }
 
 impl AgreedClock {
-    /// Becomes the clock of `store`, and keeps its file in `manifest_dir` up to date.
+    /// Keeps the file of the clock in `manifest_dir` up to date.
     pub fn start(driver: Arc<Driver<MemberNode>>, store: Store, manifest_dir: &Path) -> Arc<Self> {
         let path = manifest_dir.join(FILE_NAME);
         let boot_id = nilhaven_attestation::read_boot_id().ok();
@@ -89,16 +89,6 @@ impl AgreedClock {
             boot_id,
             written: Default::default(),
         });
-        let reader = Arc::clone(&clock);
-        (clock.store).set_time_source(Arc::new(move || reader.read_time()));
-        let reader = Arc::clone(&clock);
-        clock.store.set_clock_source(Arc::new(move || {
-            (reader.get_observed_time())
-                .and_then(|time| serde_json::to_vec(&time).ok())
-                .unwrap_or_default()
-        }));
-        // The store may have cached the local wall clock, by which no token may be accepted.
-        clock.store.refresh_time();
         tokio::spawn(Arc::clone(&clock).run_updates());
         clock
     }
@@ -109,7 +99,7 @@ impl AgreedClock {
         action(&mut state, read_boot_time_ms())
     }
 
-    fn get_observed_time(&self) -> Option<ObservedTime> {
+    pub fn get_observed_time(&self) -> Option<ObservedTime> {
         self.access_state(|state, now_ms| state.get_observed_time(now_ms))
     }
 
@@ -207,7 +197,7 @@ impl AgreedClock {
         self.access_state(|state, now_ms| state.is_disputed(clocks, now_ms))
     }
 
-    fn read_time(&self) -> TimeReading {
+    pub fn read_time(&self) -> TimeReading {
         let evidence = self.read_evidence();
         self.access_state(|state, now_ms| state.read_time(&evidence, now_ms))
     }

@@ -1,7 +1,6 @@
 //! Keeps clients away from a store whose disks are all empty or old.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use nilhaven_api::{HistoryState, StoreState};
@@ -32,14 +31,6 @@ pub fn may_have_run_release_0_2_0(manifest_dir: &Path, member: MemberId) -> anyh
 }
 
 impl Node {
-    /// Lets the store write its fence tags through the query links.
-    pub fn connect_fence(&self) {
-        let driver = Arc::clone(&self.driver);
-        self.store.set_fence_writer(Arc::new(move |tags| {
-            driver.update_node(|state| state.store_fence_tags(tags))
-        }));
-    }
-
     /// Passes what the query links have read of the fence to the store.
     pub fn handle_fence_event(&self, event: FenceEvent) {
         match event {

@@ -28,6 +28,7 @@ mod retokenization;
 mod staging;
 mod state_copy;
 mod statistics;
+mod store_host;
 mod token_backup;
 mod token_proofs;
 mod waiters;

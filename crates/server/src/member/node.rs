@@ -9,11 +9,10 @@ use nilhaven_crypto::{Token, storage::StorageKeys};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::member::{AggregatorAddress, MemberNode};
 use nilhaven_protocol::message::Rejection;
-use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::timing::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_publishing::timing::QUORUM_TIMEOUT;
-use nilhaven_store::{HistorySettings, Store, StoreConfig, StoreOptions, TraceRequest};
+use nilhaven_store::{HistorySettings, Store, StoreConfig, StoreOptions};
 use nilhaven_transport::Trust;
 use parking_lot::Mutex;
 
@@ -228,6 +227,9 @@ impl Node {
                 .driver
                 .update_node(|state| state.set_versions(versions));
         });
+        node.store.set_host(Arc::clone(&node) as _);
+        // The store may have cached the local wall clock, by which no token may be accepted.
+        node.store.refresh_time();
         node.store.share_listener(network.get_endpoint());
         (network.get_endpoint()).share_listener(&node.standby.endpoint);
         tokio::spawn(Arc::clone(&node.driver).run(poller, MemberHost::new(Arc::clone(&node))));
@@ -243,25 +245,9 @@ impl Node {
             Arc::clone(&node.log_record_change),
         ));
         tokio::spawn(Arc::clone(&node).detect_faults());
-        node.connect_fence();
         node.start_dispute_tasks();
         tokio::spawn(Arc::clone(&node).follow_max_report_age());
         nilhaven_http::spawn_in_background(Arc::clone(&node).save_verdict_counts_repeatedly());
-        let explainer = Arc::clone(&node);
-        node.store.set_trace_source(Arc::new(move |request| {
-            let json = match request {
-                TraceRequest::Attempts(query_id) => {
-                    serde_json::to_vec(&explainer.list_local_attempts(QueryId(query_id)))
-                }
-                TraceRequest::FlaggedQueries { after, limit } => {
-                    let after = after.map(uuid::Uuid::from_bytes);
-                    serde_json::to_vec(&explainer.list_local_flagged_queries(after, limit))
-                }
-            };
-            json.expect("API types have only string keys")
-        }));
-        let checker = Arc::clone(&node);
-        (node.store).set_relay_check(Arc::new(move || checker.can_reach_relays()));
         let migrator = Arc::clone(&node);
         tokio::spawn(async move { migrator.migrate_reports().await });
         let waiter = Arc::clone(&node);
@@ -271,7 +257,7 @@ impl Node {
 
     /// Returns whether a majority of the relays would confirm a minimum in time. Only a leader sends
     /// one, so the round trips are those of the query links to the same processes.
-    fn can_reach_relays(&self) -> bool {
+    pub(super) fn can_reach_relays(&self) -> bool {
         let (state, now) = (self.driver.lock_node(), read_monotonic());
         let aggregator_count = state.get_versions().get_newest().manifest.aggregators.len();
         let round_trips = (0..aggregator_count as u8).filter_map(|aggregator| {

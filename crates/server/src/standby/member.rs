@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use nilhaven_config::{MemberConfig, TlsIdentity};
 use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::{MemberId, NodeId};
@@ -55,7 +56,7 @@ pub struct MemberStandby {
 }
 
 impl MemberStandby {
-    /// Starts the thread, and makes the acknowledgements of `store` wait for publication.
+    /// Starts the thread.
     /// `is_removed` returns whether the latest manifest omits this member.
     pub fn start(
         config: &MemberConfig,
@@ -67,36 +68,6 @@ impl MemberStandby {
         is_removed: impl Fn() -> bool + Send + 'static,
     ) -> anyhow::Result<Self> {
         let (commands, command_receiver) = mpsc::unbounded_channel();
-        let gate_commands = commands.clone();
-        store.set_write_gate(Arc::new(move |position, is_import| {
-            let (reply, outcome) = oneshot::channel();
-            let _ = gate_commands.send(Command::AwaitWrite {
-                position: convert_position(position),
-                is_import,
-                reply,
-            });
-            outcome.map(|outcome| outcome.unwrap_or(false)).boxed()
-        }));
-        let witness_commands = commands.clone();
-        store.set_witness_source(Arc::new(move || {
-            let (reply, result) = oneshot::channel();
-            let _ = witness_commands.send(Command::ReadWitness(reply));
-            Box::pin(async {
-                let Ok(Witness {
-                    epoch,
-                    leader,
-                    index,
-                }) = result.await
-                else {
-                    return std::future::pending().await;
-                };
-                nilhaven_store::Witness {
-                    epoch,
-                    leader,
-                    index,
-                }
-            })
-        }));
         let (manifest, manifests) = watch::channel(manifest.clone());
         let (holdings_sender, holdings) = watch::channel(Holdings::default());
         let (coverage_sender, coverage) = watch::channel(MemberState::default());
@@ -147,6 +118,42 @@ impl MemberStandby {
             coverage,
             manifest,
             commands,
+        })
+    }
+
+    /// See [`nilhaven_store::Host::wait_for_publication`].
+    pub fn wait_for_publication(
+        &self,
+        position: nilhaven_store::LogPosition,
+        is_import: bool,
+    ) -> BoxFuture<'static, bool> {
+        let (reply, outcome) = oneshot::channel();
+        let _ = self.commands.send(Command::AwaitWrite {
+            position: convert_position(position),
+            is_import,
+            reply,
+        });
+        outcome.map(|outcome| outcome.unwrap_or(false)).boxed()
+    }
+
+    /// See [`nilhaven_store::Host::read_witness`].
+    pub fn read_witness(&self) -> BoxFuture<'static, nilhaven_store::Witness> {
+        let (reply, result) = oneshot::channel();
+        let _ = self.commands.send(Command::ReadWitness(reply));
+        Box::pin(async {
+            let Ok(Witness {
+                epoch,
+                leader,
+                index,
+            }) = result.await
+            else {
+                return std::future::pending().await;
+            };
+            nilhaven_store::Witness {
+                epoch,
+                leader,
+                index,
+            }
         })
     }
 

@@ -6,23 +6,17 @@ use std::time::Duration;
 
 use crate::api::store::Store;
 use crate::replication::fence::facts::Facts;
-use crate::replication::fence::{FenceTag, FenceWriter, update_facts};
+use crate::replication::fence::{FenceTag, update_facts};
 use crate::replication::lease::LEASE_DURATION;
 use crate::types::clock::get_boot_time_ms;
 
 impl Store {
     /// Makes lookups and the history check depend on [`Self::record_fence_read`]. Call it before
-    /// [`Self::set_witness_source`], with a `secret` that all nodes of the member share for ever.
+    /// [`Self::set_host`], with a `secret` that all nodes of the member share for ever.
     pub fn enable_fence(&self, secret: [u8; 32]) {
         let node = &self.inner.node;
         node.history.fence.lease_end_ms.store(0, Ordering::Release);
         update_facts(node, |facts| *facts = Facts::new(secret));
-    }
-
-    /// Sets where tags are written. Later calls are ignored.
-    pub fn set_fence_writer(&self, writer: FenceWriter) {
-        let _ = self.inner.node.history.fence.writer.set(writer);
-        self.inner.node.api_tokens.tag_changes.notify_one();
     }
 
     /// Applies the tags that the aggregators have. Those that the member has not written have no effect.

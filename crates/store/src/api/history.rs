@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::api::store::Store;
 use crate::replication::node::Node;
 use crate::replication::recovery::history::{
-    HistoryRequirement, HistorySettings, Witness, WitnessSource, has_history_ended,
+    HistoryRequirement, HistorySettings, Witness, has_history_ended,
 };
 use crate::replication::replica::Replica;
 use crate::replication::write_copies::{list_copies, replay_group_copies};
@@ -35,15 +35,9 @@ const SWEEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RECHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Store {
-    /// Sets the settings of the history check, before [`Self::set_witness_source`]. Later calls are ignored.
+    /// Sets the settings of the history check, before [`Self::set_host`]. Later calls are ignored.
     pub fn set_history_settings(&self, settings: HistorySettings) {
         let _ = self.inner.node.history.settings.set(settings);
-    }
-
-    /// Sets where the witness is read. The store verifies no history before the first call, and
-    /// ignores later calls.
-    pub fn set_witness_source(&self, source: WitnessSource) {
-        let _ = self.inner.node.history.source.set(source);
     }
 
     /// Returns whether the store is known to have every write that its member has acknowledged.

@@ -8,7 +8,6 @@ use nilhaven_crypto::TokenHash;
 use nilhaven_standby::{DAY_COUNT, DayLevels};
 
 use crate::api::store::Store;
-use crate::replication::host::WriteGate;
 use crate::replication::recovery::history::confirm_history;
 use crate::state::applied::State;
 use crate::state::expiry::timeline::DAY_MS;
@@ -164,11 +163,6 @@ impl Store {
             changes.unix_days = *changes.unix_days.start()..=*changes.unix_days.start();
         }
         Ok(changes)
-    }
-
-    /// Makes acknowledgements of saves and retractions wait for the leader's `gate`.
-    pub fn set_write_gate(&self, gate: WriteGate) {
-        *self.inner.node.write_gate.write() = Some(gate);
     }
 
     async fn commit_as_leader(&self, operation: Operation) -> Result<bool, StoreError> {

@@ -3,17 +3,12 @@
 use std::time::Duration;
 
 use crate::api::store::Store;
-use crate::replication::host::{TraceRequest, TraceSource};
+use crate::replication::host::TraceRequest;
 use crate::replication::network::messages::Request;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Store {
-    /// Sets what this node answers to [`Self::fetch_query_traces`].
-    pub fn set_trace_source(&self, source: TraceSource) {
-        *self.inner.node.trace_source.write() = Some(source);
-    }
-
     /// Returns the number of each of the member's nodes with its answer to `request`, or with `None` if it
     /// did not answer.
     pub async fn fetch_query_traces(&self, request: TraceRequest) -> Vec<(u8, Option<Vec<u8>>)> {

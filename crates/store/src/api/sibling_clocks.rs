@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use crate::api::store::Store;
-use crate::replication::host::ClockSource;
 use crate::replication::network::messages::Request;
 
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -17,11 +16,6 @@ pub struct SiblingClocks {
 }
 
 impl Store {
-    /// Sets what this node answers to [`Self::fetch_sibling_clocks`].
-    pub fn set_clock_source(&self, source: ClockSource) {
-        *self.inner.node.clock_source.write() = Some(source);
-    }
-
     /// Asks each connected sibling for its clock.
     pub async fn fetch_sibling_clocks(&self) -> SiblingClocks {
         let node = &self.inner.node;

@@ -24,7 +24,7 @@ use crate::engine::directory::DataDirectory;
 use crate::replication::api_tokens::cache::TokenCache;
 use crate::replication::expiry_check::ExpiryCheck;
 use crate::replication::fence::write_known_tags;
-use crate::replication::host::RelayCheck;
+use crate::replication::host::{Host, SharedHost};
 use crate::replication::lease::{Lease, read_current_state};
 use crate::replication::network::links::{Links, Router, Transport};
 use crate::replication::node::Node;
@@ -154,6 +154,7 @@ impl Store {
         let options = config.options.clone();
         let (links, requests) = Links::start(config, (member, number), start_transport)?;
         let (controls, control_receiver) = mpsc::channel(MAX_QUEUED_CONTROLS);
+        let host = SharedHost::default();
         let node = Arc::new(Node {
             number,
             api_tokens: TokenCache::new(options.token_timeout_ms, group.len()),
@@ -162,20 +163,16 @@ impl Store {
             directory: Arc::new(directory),
             links: Arc::new(links),
             lease: Lease::default(),
-            history: History::new(),
+            history: History::new(host.clone()),
+            host,
             renewal_failures: Notify::new(),
             scorer,
             scoring_service,
-            write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
-            relay_check: RwLock::new(Arc::new(|| true)),
             had_relay_majority: true.into(),
             timeout_extension: Default::default(),
             storage_error: Default::default(),
             expiry_check: ExpiryCheck::default(),
-            clock_source: RwLock::default(),
-            trace_source: Default::default(),
-            time_source: RwLock::new(Arc::new(Default::default)),
             replica: RwLock::default(),
             controls,
         });
@@ -204,6 +201,13 @@ impl Store {
                 thread: Mutex::default(),
             }),
         })
+    }
+
+    /// Connects the store to its member node. Until then the time is unknown, and the store verifies no
+    /// history, so it answers no lookup and acknowledges no report. Later calls are ignored.
+    pub fn set_host(&self, host: Arc<dyn Host>) {
+        let _ = self.inner.node.host.set(host);
+        self.inner.node.api_tokens.tag_changes.notify_one();
     }
 
     /// Saves `reports` and returns an outcome for each, once three nodes hold them durably.
@@ -539,11 +543,4 @@ fn run_thread(runtime: runtime::Runtime, node: &Node, stop: oneshot::Receiver<()
     // the runtime waits for blocking threads.
     node.release_storage();
     drop(runtime);
-}
-
-impl Store {
-    /// Sets the test of whether this node could store a minimum. Until then, that is assumed.
-    pub fn set_relay_check(&self, check: RelayCheck) {
-        *self.inner.node.relay_check.write() = check;
-    }
 }

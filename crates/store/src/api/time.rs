@@ -9,18 +9,12 @@ use crate::api::store::Store;
 use crate::replication::expiry_check::{
     MAX_EXPIRY_LAG_MS, MAX_INITIAL_EXPIRY_LAG_MS, check_expiry, is_valid_throughout, refresh_time,
 };
-use crate::replication::host::TimeSource;
 use crate::state::schema::Progress;
 use crate::types::report::{ReportRecord, ReportState};
 
 const TIME_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Store {
-    /// Sets the clock that decides expiry and decay. Until then the time is unknown, and both stop.
-    pub fn set_time_source(&self, source: TimeSource) {
-        *self.inner.node.time_source.write() = source;
-    }
-
     /// Makes expiry uncertain while the maximum report age that applies to all reports is not `required_days`.
     /// `None` allows any maximum, and a sweep.
     pub fn require_report_age(&self, required_days: Option<Option<u32>>) {

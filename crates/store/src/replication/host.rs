@@ -1,23 +1,52 @@
 //! What a store needs from the member node that runs it.
 
+use std::any::Any;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use nilhaven_time::TimeReading;
+use tokio::sync::SetOnce;
 
+use super::fence::FenceTag;
+use super::recovery::history::Witness;
 use crate::types::log_ids::LogPosition;
 
-/// Returns what the node knows of the present.
-pub type TimeSource = Arc<dyn Fn() -> nilhaven_time::TimeReading + Send + Sync>;
+/// The services of a member node. Only [`Self::find_traces`] may block, and no lookup calls any of them.
+pub trait Host: Any + Send + Sync {
+    /// Returns what the node knows of the present. It decides expiry and decay.
+    fn read_time(&self) -> TimeReading;
 
-/// Decides, on the leader, when the reports or retractions at a log position may be acknowledged.
-/// The second argument is whether they are part of a bulk import. `false` means that another leader must decide.
-pub type WriteGate = Arc<dyn Fn(LogPosition, bool) -> BoxFuture<'static, bool> + Send + Sync>;
+    /// Returns the node's answer to [`crate::Store::fetch_sibling_clocks`], which is empty if it has no clock.
+    fn encode_clock(&self) -> Vec<u8>;
 
-/// Returns whether the node reaches a majority of the relays, fast enough to publish.
-pub type RelayCheck = Arc<dyn Fn() -> bool + Send + Sync>;
+    /// Returns whether the node reaches a majority of the relays, fast enough to publish.
+    fn has_relay_majority(&self) -> bool;
 
-/// Returns the local node's encoded clock, which is empty if it has none.
-pub type ClockSource = Arc<dyn Fn() -> Vec<u8> + Send + Sync>;
+    /// The *write gate*: decides, on the leader, when the writes up to `position` may be acknowledged.
+    /// `is_import` is whether they are part of a bulk import. `false` means that another leader must decide.
+    fn wait_for_publication(
+        &self,
+        position: LogPosition,
+        is_import: bool,
+    ) -> BoxFuture<'static, bool>;
+
+    /// Reads the member's newest witness as of the call or later, however long that takes.
+    fn read_witness(&self) -> BoxFuture<'static, Witness>;
+
+    /// Returns whether the member has a fence. Only a group in a test lacks one.
+    fn has_fence(&self) -> bool {
+        true
+    }
+
+    /// Adds `tags` to the member's fence without waiting, and returns whether all of them are stored.
+    fn store_fence_tags(&self, tags: &[FenceTag]) -> bool;
+
+    /// Returns the node's encoded answer to [`crate::Store::fetch_query_traces`].
+    fn find_traces(&self, request: TraceRequest) -> Vec<u8>;
+}
+
+/// It is empty until [`crate::Store::set_host`], because the host needs the store to start.
+pub(crate) type SharedHost = Arc<SetOnce<Arc<dyn Host>>>;
 
 /// What a node is asked about its queries.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
@@ -32,6 +61,3 @@ pub enum TraceRequest {
         limit: u16,
     },
 }
-
-/// Returns the local node's encoded answer.
-pub type TraceSource = Arc<dyn Fn(TraceRequest) -> Vec<u8> + Send + Sync>;

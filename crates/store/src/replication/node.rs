@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::engine::directory::DataDirectory;
 use crate::replication::api_tokens::cache::TokenCache;
 use crate::replication::expiry_check::ExpiryCheck;
-use crate::replication::host::{TimeSource, WriteGate};
+use crate::replication::host::SharedHost;
 use crate::replication::lease::Lease;
 use crate::replication::network::links::Links;
 use crate::replication::recovery::control::Control;
@@ -47,20 +47,16 @@ pub(crate) struct Node {
     /// The scorer in this node's configuration, which may differ from the replicated one.
     pub scorer: ScorerSettings,
     pub scoring_service: Option<ScoringService>,
-    pub write_gate: RwLock<Option<WriteGate>>,
+    pub host: SharedHost,
     /// See [`crate::Store::set_levels_withheld`].
     pub are_levels_withheld: AtomicBool,
-    pub relay_check: RwLock<crate::replication::host::RelayCheck>,
-    /// The result of `relay_check` at the last lease. A lookup must not call the check, which may take
+    /// The result of [`Self::has_relay_majority`] at the last lease. A lookup must not call the check, which may take
     /// a lock that the lookup's caller holds.
     pub had_relay_majority: AtomicBool,
     pub expiry_check: ExpiryCheck,
     pub timeout_extension: TimeoutExtension,
     /// See [`StoreStatus::storage_error`].
     pub storage_error: RwLock<Option<String>>,
-    pub time_source: RwLock<TimeSource>,
-    pub clock_source: RwLock<Option<crate::replication::host::ClockSource>>,
-    pub trace_source: RwLock<Option<crate::replication::host::TraceSource>>,
     /// `None` while storage is closed or frozen.
     pub replica: RwLock<Option<Arc<Replica>>>,
     pub controls: mpsc::Sender<Control>,
@@ -85,7 +81,7 @@ impl Node {
     }
 
     pub(crate) fn read_time(&self) -> nilhaven_time::TimeReading {
-        self.time_source.read()()
+        (self.host.get().map(|host| host.read_time())).unwrap_or_default()
     }
 
     /// Returns the time by which reports expire. It may lag, so it must not start a period.
@@ -94,7 +90,7 @@ impl Node {
     }
 
     pub(crate) fn has_relay_majority(&self) -> bool {
-        self.relay_check.read()()
+        self.host.get().is_none_or(|host| host.has_relay_majority())
     }
 
     /// Returns whether as many nodes are connected, this one included, as an acknowledgement needs.
@@ -150,10 +146,10 @@ impl Node {
         }
         // A replica that is held would keep failed storage from reopening.
         drop(replica);
-        let Some(gate) = self.write_gate.read().clone() else {
-            return Ok(());
-        };
-        match tokio::time::timeout(GATE_TIMEOUT, gate(position, is_import)).await {
+        let host = self.host.get().ok_or(Unavailability::Unpublished)?;
+        match tokio::time::timeout(GATE_TIMEOUT, host.wait_for_publication(position, is_import))
+            .await
+        {
             Ok(true) if self.get_replica()?.raft_id == raft_id => Ok(()),
             _ => Err(Unavailability::Unpublished),
         }

@@ -4,6 +4,7 @@ use std::io;
 
 use super::Storage;
 use crate::state::applied::{State, convert_index_error};
+use crate::types::runtime::wait_for_thread;
 
 impl Storage {
     /// Rewrites the files of `state` without what it had erased at `log_index`.
@@ -12,14 +13,12 @@ impl Storage {
         let checkpoint = self
             .machine
             .run_on_state(|current| current.state.open_index_snapshot(current.progress.applied));
-        drop(checkpoint.await?.await?);
+        drop(wait_for_thread(checkpoint.await?).await?);
         let prune = self
             .machine
             .run_on_state(|current| current.state.commit([], &Vec::new(), &current.progress));
         prune.await?;
-        state
-            .index
-            .compact_files()
+        wait_for_thread(state.index.compact_files())
             .await
             .map_err(convert_index_error)?;
         // A snapshot has only live rows. Its receiver thus erases without space for a copy.

@@ -254,7 +254,7 @@ mod tests {
 
     use super::*;
     use crate::tests::harness::{
-        Group, apply, create_reports, save_with_retries, simulated_test, wait_until,
+        Group, apply, create_reports, get_host, save_with_retries, simulated_test, wait_until,
     };
 
     const SLOW_SYNC_DURATION: Duration = Duration::from_millis(2_300);
@@ -276,13 +276,6 @@ mod tests {
     #[apply(simulated_test)]
     async fn leader_with_a_slow_disk_stays_while_most_disks_are_slow() {
         let group = Group::start(3).await;
-        let enable_election_timers = |is_enabled| {
-            for node in 0..3 {
-                (get_replica(&group, node).raft.runtime_config()).elect(is_enabled);
-            }
-        };
-        // A late heartbeat on a busy machine would start an election. A handover needs no timer.
-        enable_election_timers(false);
         let leader = group.find_leader().await;
         let monitors = [leader, (leader + 1) % 3]
             .map(|node| get_replica(&group, node).storage.disk.writes.clone());
@@ -294,7 +287,6 @@ mod tests {
         assert_eq!(find_successor(&group, leader).await, None);
         assert!(get_replica(&group, leader).raft.is_leader());
 
-        enable_election_timers(true);
         wait_until("a write that never ends causes a handover", || {
             get_replica(&group, (leader + 2) % 3).raft.is_leader()
         })
@@ -362,7 +354,7 @@ mod tests {
             .list_running()
             .filter(|&(node, _)| node != lagging_node)
         {
-            store.set_relay_check(Arc::new(|| false));
+            get_host(store).set_relay_check(Arc::new(|| false));
         }
         assert_eq!(find_successor(&group, leader).await, None);
     }
@@ -397,7 +389,7 @@ mod tests {
             let disk = get_replica(&group, follower).storage.disk.clone();
             *disk.log_write_delay.lock() = Some(Duration::from_millis(600));
         }
-        store.set_relay_check(Arc::new(|| false));
+        get_host(store).set_relay_check(Arc::new(|| false));
         write_until_handover(&group, leader).await;
     }
 
@@ -409,7 +401,7 @@ mod tests {
         let successor = get_replica(&group, (leader + 1) % 3);
         *successor.storage.disk.log_write_delay.lock() = Some(Duration::from_millis(700));
         for node in [leader, (leader + 2) % 3] {
-            group.get_store(node).set_relay_check(Arc::new(|| false));
+            get_host(group.get_store(node)).set_relay_check(Arc::new(|| false));
         }
         write_until_handover(&group, leader).await;
         wait_until("the fit node leads", || successor.raft.is_leader()).await;

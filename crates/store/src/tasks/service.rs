@@ -77,12 +77,12 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         }
         Request::ApiTokens => encode_reply(Ok(get_known_tokens(node))),
         Request::QueryTraces(request) => {
-            let source = node.trace_source.read().clone();
-            let search = move || source.map(|find_traces| find_traces(request));
+            let host = node.host.get().cloned();
+            let search = move || host.map(|host| host.find_traces(request));
             let traces = spawn_blocking(search).await;
             encode_reply(Ok(traces.ok().flatten()))
         }
-        Request::Clock => encode_reply(Ok(node.clock_source.read().as_ref().map(|read| read()))),
+        Request::Clock => encode_reply(Ok(node.host.get().map(|host| host.encode_clock()))),
         Request::Fitness => encode_reply(Ok(Fitness::measure_as_successor(
             node,
             &*node.get_replica()?,

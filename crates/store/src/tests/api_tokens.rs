@@ -68,7 +68,7 @@ pub struct TestFence {
 impl TestFence {
     pub fn connect_store(&self, store: &Store) {
         let fence = self.clone();
-        store.set_fence_writer(Arc::new(move |tags| {
+        get_host(store).set_fence_writer(Arc::new(move |tags| {
             let is_reachable = fence.is_reachable.load(Ordering::Relaxed);
             fence
                 .tags
@@ -77,6 +77,7 @@ impl TestFence {
                 .extend(tags.iter().filter(|_| is_reachable));
             is_reachable
         }));
+        store.inner.node.api_tokens.tag_changes.notify_one();
     }
 
     pub fn list_tags(&self) -> BTreeSet<FenceTag> {
@@ -87,7 +88,7 @@ impl TestFence {
 pub fn publish_witnesses_at_gate(group: &Group) {
     for (_, store) in group.list_running() {
         let witness = group.witness.clone();
-        store.set_write_gate(Arc::new(move |position, _| {
+        get_host(store).set_write_gate(Arc::new(move |position, _| {
             witness.send_replace(Some(Witness {
                 epoch: position.epoch,
                 leader: position.leader as u32,
@@ -273,7 +274,7 @@ async fn a_revocation_beside_reports_does_not_wait_for_publication() {
     let group = Group::start(3).await;
     create_token(&group, "operator").await;
     for (_, store) in group.list_running() {
-        store.set_write_gate(Arc::new(|_, _| Box::pin(std::future::pending())));
+        get_host(store).set_write_gate(Arc::new(|_, _| Box::pin(std::future::pending())));
     }
     let store = group.get_store(0);
     // More saves than batches in flight, so that the write queue merges the later calls.
@@ -338,7 +339,7 @@ async fn a_node_that_is_cut_off_trusts_tokens_only_under_the_fence() {
 async fn a_revocation_without_a_witness_ends_before_a_client_hedges_it() {
     let group = Group::start(1).await;
     create_token(&group, "operator").await;
-    (group.get_store(0)).set_write_gate(Arc::new(|_, _| Box::pin(std::future::pending())));
+    get_host(group.get_store(0)).set_write_gate(Arc::new(|_, _| Box::pin(std::future::pending())));
     // A busy machine can delay any one attempt.
     for _ in 0..10 {
         let started_at = Instant::now();

@@ -15,7 +15,7 @@ use nilhaven_store::{
 };
 
 use super::api_tokens::publish_witnesses_at_gate;
-use super::harness::{Group, apply, create_token, simulated_test, wait_until};
+use super::harness::{Group, apply, create_token, get_host, simulated_test, wait_until};
 use super::history::Member;
 
 const FUTURE_S: i64 = 4_000_000_000;
@@ -156,7 +156,7 @@ async fn repeated_grant_does_not_undo_its_withdrawal() {
 async fn withdrawal_is_acknowledged_only_with_a_witness() {
     let group = Group::start(1).await;
     let store = group.get_store(0);
-    store.set_write_gate(Arc::new(|_, _| Box::pin(std::future::ready(false))));
+    get_host(store).set_write_gate(Arc::new(|_, _| Box::pin(std::future::ready(false))));
     let result = set_approval(store, ApprovalAction::Export, 0).await;
     let is_unpublished = matches!(
         result,

@@ -9,19 +9,19 @@ use nilhaven_store::{BUCKET_COUNT, MaxReportAge, ReportState, Store};
 use nilhaven_time::{TimeRange, TimeReading};
 
 use super::harness::{
-    Group, apply, create_report, create_reports, look_up, look_up_level, save_with_retries,
-    set_clock, simulated_test, wait_for_lookup, wait_until,
+    Group, apply, create_report, create_reports, get_host, look_up, look_up_level,
+    save_with_retries, set_clock, simulated_test, wait_for_lookup, wait_until,
 };
 
 pub const DAY_MS: i64 = 86_400_000;
 
 pub fn set_time(store: &Store, time_ms: i64) {
-    store.set_time_source(Arc::new(move || TimeReading::from_exact_time(time_ms)));
+    get_host(store).set_time_source(Arc::new(move || TimeReading::from_exact_time(time_ms)));
 }
 
 /// Makes reports expire by `expiry_ms`, while the present may have any of `times_ms`.
 pub fn set_time_in_doubt(store: &Store, expiry_ms: Option<i64>, times_ms: RangeInclusive<i64>) {
-    store.set_time_source(Arc::new(move || TimeReading {
+    get_host(store).set_time_source(Arc::new(move || TimeReading {
         expiry_ms,
         doubt: Some(TimeRange::between(*times_ms.start(), *times_ms.end())),
         ..TimeReading::default()
@@ -233,7 +233,7 @@ async fn follower_answers_while_only_an_agreeing_clock_of_the_leader_is_behind()
     save_with_retries(follower, vec![report]).await;
     set_time(follower, 9 * DAY_MS + 10_000);
     wait_until("expiry is overdue", || follower.is_expiry_uncertain()).await;
-    follower.set_time_source(Arc::new(|| TimeReading {
+    get_host(follower).set_time_source(Arc::new(|| TimeReading {
         sibling_offset_ms: 10_001,
         ..TimeReading::from_exact_time(9 * DAY_MS + 10_000)
     }));
@@ -256,7 +256,7 @@ async fn shards_are_discarded_while_the_leader_never_catches_up_with_its_clock()
 
     // Each reading is a day later, so each command leaves another due, as a mass expiry does.
     let day = AtomicU64::new(2);
-    store.set_time_source(Arc::new(move || TimeReading {
+    get_host(store).set_time_source(Arc::new(move || TimeReading {
         doubt: Some(TimeRange::between(0, 2 * DAY_MS)),
         ..TimeReading::from_exact_time(day.fetch_add(1, Ordering::Relaxed) as i64 * DAY_MS)
     }));

@@ -155,7 +155,7 @@ async fn ballot_of_a_failed_write_is_returned_only_after_the_write_gate_has_pass
     let store = group.get_store(0);
     let id = receive_dispute(store, 1).await;
     let set_gate = |is_open| {
-        store.set_write_gate(Arc::new(move |_, _| Box::pin(std::future::ready(is_open))));
+        get_host(store).set_write_gate(Arc::new(move |_, _| Box::pin(std::future::ready(is_open))));
     };
     let mut acknowledged = AcknowledgedBallots::default();
     let mut freeze_ballot = async || {

@@ -60,7 +60,7 @@ async fn repeated_purge_is_acknowledged_only_with_a_witness_of_its_first_attempt
     reports[0].content.expires_at_ms = Some(0);
     save_with_retries(store, reports).await;
 
-    store.set_write_gate(Arc::new(|_, _| Box::pin(std::future::ready(false))));
+    get_host(store).set_write_gate(Arc::new(|_, _| Box::pin(std::future::ready(false))));
     // The first attempt is committed, so the second finds nothing to purge.
     for _ in 0..2 {
         let result = store.purge_reports(i64::MAX, i64::MAX, None).await;
@@ -70,7 +70,7 @@ async fn repeated_purge_is_acknowledged_only_with_a_witness_of_its_first_attempt
         );
         assert!(is_unpublished, "{result:?}");
     }
-    store.set_write_gate(Arc::new(|_, _| Box::pin(std::future::ready(true))));
+    get_host(store).set_write_gate(Arc::new(|_, _| Box::pin(std::future::ready(true))));
     let result = store.purge_reports(i64::MAX, i64::MAX, None).await;
     assert_eq!(result.unwrap(), (0, None));
 }

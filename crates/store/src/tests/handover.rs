@@ -7,8 +7,8 @@ use std::time::Duration;
 use nilhaven_store::{Role, Store};
 
 use super::harness::{
-    Group, apply, create_report, create_reports, save_with_retries, set_clock, simulated_test,
-    wait_until,
+    Group, apply, create_report, create_reports, get_host, save_with_retries, set_clock,
+    simulated_test, wait_until,
 };
 
 async fn wait_for_leader(group: &Group, node: usize) {
@@ -19,7 +19,7 @@ async fn wait_for_leader(group: &Group, node: usize) {
 #[apply(simulated_test)]
 async fn leader_without_relays_or_the_time_hands_over_to_the_only_node_with_them() {
     let faults: [fn(&Store); 2] = [
-        |store| store.set_relay_check(Arc::new(|| false)),
+        |store| get_host(store).set_relay_check(Arc::new(|| false)),
         |store| set_clock(store, Arc::new(|| None)),
     ];
     for add_fault in faults {

@@ -166,3 +166,16 @@ impl Machines for TestMachines {
 pub(crate) fn get_process(store: &Store) -> &Process {
     (store.inner.runtime.process.as_ref()).expect("the store runs in a simulation")
 }
+
+/// Returns the host that a [`Group`] has given to `store`.
+pub(crate) fn get_host(store: &Store) -> &TestHost {
+    let host: &dyn std::any::Any = &**store.inner.node.host.get().unwrap();
+    host.downcast_ref().unwrap()
+}
+
+pub(crate) fn set_clock(store: &Store, read_clock: Arc<dyn Fn() -> Option<u64> + Send + Sync>) {
+    get_host(store).set_time_source(Arc::new(move || nilhaven_time::TimeReading {
+        expiry_ms: read_clock().map(|time_ms| time_ms as i64),
+        ..Default::default()
+    }));
+}

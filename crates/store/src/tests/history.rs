@@ -16,8 +16,8 @@ use nilhaven_store::{
 
 use super::api_tokens::{TestFence, publish_witnesses_at_gate};
 use super::harness::{
-    Group, apply, copy_directory, create_reports, look_up_level, save_with_retries, simulated_test,
-    wait_for_lookup, wait_until,
+    Group, apply, copy_directory, create_reports, get_host, look_up_level, save_with_retries,
+    simulated_test, wait_for_lookup, wait_until,
 };
 
 /// A group whose witness includes reports 0 to 9.
@@ -367,7 +367,7 @@ async fn write_gate_passes_no_entry_of_a_replaced_history() {
     let is_committed = Arc::new(AtomicBool::new(false));
     for (_, store) in group.list_running() {
         let is_committed = is_committed.clone();
-        store.set_write_gate(Arc::new(move |_, _| {
+        get_host(store).set_write_gate(Arc::new(move |_, _| {
             is_committed.store(true, Ordering::Relaxed);
             Box::pin(async { false })
         }));
@@ -429,7 +429,7 @@ async fn loss_is_accepted_only_once_the_write_gate_has_passed_the_new_history() 
     let is_open = Arc::new(AtomicBool::new(false));
     for (_, store) in member.group.list_running() {
         let is_open = is_open.clone();
-        store.set_write_gate(Arc::new(move |position, _| {
+        get_host(store).set_write_gate(Arc::new(move |position, _| {
             Box::pin(std::future::ready(
                 position.epoch > 0 && is_open.load(Ordering::Relaxed),
             ))

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use super::harness::{Group, apply, create_reports, save_with_retries, simulated_test, wait_until};
+use super::harness::{
+    Group, apply, create_reports, get_host, save_with_retries, simulated_test, wait_until,
+};
 
 #[apply(simulated_test)]
 async fn saves_succeed_while_the_only_node_with_all_siblings_lacks_the_relays() {
@@ -14,8 +16,8 @@ async fn saves_succeed_while_the_only_node_with_all_siblings_lacks_the_relays() 
     group.kill_node(2);
     let leader = group.find_leader().await;
     let follower = group.get_store(1 - leader);
-    follower.set_relay_check(Arc::new(|| false));
-    follower.set_write_gate(Arc::new(|_, _| Box::pin(ready(false))));
+    get_host(follower).set_relay_check(Arc::new(|| false));
+    get_host(follower).set_write_gate(Arc::new(|_, _| Box::pin(ready(false))));
     let _store = group.start_with_links(2, &[1 - leader]);
 
     let save = save_with_retries(group.get_store(leader), create_reports(0..1));

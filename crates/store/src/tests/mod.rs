@@ -21,4 +21,5 @@ mod replacement;
 mod reports;
 mod scoring;
 mod scoring_fallbacks;
+mod simulation;
 mod staging;

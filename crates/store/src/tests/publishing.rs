@@ -11,8 +11,8 @@ use nilhaven_store::{BUCKET_COUNT, LogPosition, Store, StoreError, Unavailabilit
 use tokio::sync::{mpsc, oneshot};
 
 use super::harness::{
-    Group, apply, create_report, create_reports, create_token, look_up_level, save_with_retries,
-    simulated_test, wait_until,
+    Group, apply, create_report, create_reports, create_token, get_host, look_up_level,
+    save_with_retries, simulated_test, wait_until,
 };
 
 const TOKEN_COUNT: u64 = 300;
@@ -170,13 +170,11 @@ async fn acknowledgements_wait_for_the_gate_of_the_leader() {
     let leader = group.find_leader().await;
     let follower = group.get_store((leader + 1) % 3);
     let (sender, mut calls) = mpsc::unbounded_channel();
-    group
-        .get_store(leader)
-        .set_write_gate(Arc::new(move |position, is_import| {
-            let (decision, receiver) = oneshot::channel();
-            let _ = sender.send((position, is_import, decision));
-            Box::pin(async { receiver.await.is_ok() })
-        }));
+    get_host(group.get_store(leader)).set_write_gate(Arc::new(move |position, is_import| {
+        let (decision, receiver) = oneshot::channel();
+        let _ = sender.send((position, is_import, decision));
+        Box::pin(async { receiver.await.is_ok() })
+    }));
     // A waiting write does not hold up later ones, of which all are duplicates or retractions.
     let mut waiting = Vec::new();
     let mut previous_position = LogPosition::default();

@@ -14,7 +14,7 @@ use nilhaven_store::{BUCKET_COUNT, Store, StoredReport};
 use tokio::sync::{mpsc, oneshot};
 
 use super::harness::{
-    Group, create_report, create_reports, create_token, look_up_level, save_with_retries,
+    Group, create_report, create_reports, create_token, get_host, look_up_level, save_with_retries,
     wait_for_lookup, wait_until,
 };
 
@@ -459,7 +459,7 @@ async fn requested_sweep_sends_an_identifier_whose_retry_is_delayed() {
 /// Makes each call of the write gate send its `is_import`, and wait for the receiver's decision.
 fn intercept_gate(store: &Store) -> mpsc::UnboundedReceiver<(bool, oneshot::Sender<()>)> {
     let (sender, calls) = mpsc::unbounded_channel();
-    store.set_write_gate(Arc::new(move |_, is_import| {
+    get_host(store).set_write_gate(Arc::new(move |_, is_import| {
         let (decision, receiver) = oneshot::channel();
         let _ = sender.send((is_import, decision));
         Box::pin(async { receiver.await.is_ok() })
@@ -491,7 +491,7 @@ async fn new_scorer_takes_effect_only_after_the_withdrawal_of_the_cover() {
             assert!(is_import);
             assert_ne!(look_up_level(store, 0), Some(4));
         }
-        store.set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
+        get_host(store).set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
         drop(calls);
         group.wait_for_level(0, 4).await;
     }
@@ -515,7 +515,7 @@ async fn sweep_counts_as_complete_only_once_its_levels_are_published() {
         assert!(store.get_status().rescored_index < log_index);
         assert_ne!(look_up_level(store, 0), Some(4));
     }
-    store.set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
+    get_host(store).set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
     drop(calls);
     wait_until("the sweep counts", || {
         store.get_status().rescored_index >= log_index
@@ -547,13 +547,13 @@ async fn new_level_shows_only_after_the_write_gate_and_a_restart_never_shows_the
     let witness = group.witness.send_replace(None);
     group.start_node(0);
     let store = group.get_store(0);
-    store.set_write_gate(Arc::new(|_, _| Box::pin(ready(false))));
+    get_host(store).set_write_gate(Arc::new(|_, _| Box::pin(ready(false))));
     group.witness.send_replace(witness);
     group.wait_until_ready().await;
     // A member's relay check takes a lock that the caller of a lookup holds.
     let lookup_thread_id = std::thread::current().id();
     let set_relay_majority = |has_majority: bool| {
-        store.set_relay_check(Arc::new(move || {
+        get_host(store).set_relay_check(Arc::new(move || {
             assert_ne!(std::thread::current().id(), lookup_thread_id);
             has_majority
         }));
@@ -564,7 +564,7 @@ async fn new_level_shows_only_after_the_write_gate_and_a_restart_never_shows_the
     assert_eq!(wait_for_lookup(store, 0).await, 2);
     set_relay_majority(true);
     wait_until("lookups are declined", || look_up_level(store, 0).is_none()).await;
-    store.set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
+    get_host(store).set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
     assert_eq!(wait_for_lookup(store, 0).await, 4);
 }
 

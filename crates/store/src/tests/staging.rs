@@ -8,8 +8,8 @@ use std::time::Duration;
 use nilhaven_store::{BUCKET_COUNT, LogPosition, RetractOutcome, SaveOutcome, Store, StoreError};
 
 use super::harness::{
-    Group, apply, create_report, create_reports, create_token, save_with_retries, simulated_test,
-    wait_for_lookup,
+    Group, apply, create_report, create_reports, create_token, get_host, save_with_retries,
+    simulated_test, wait_for_lookup,
 };
 use super::publishing::find_publisher;
 use super::scoring::{create_config, start_constant_service, start_group_with_service};
@@ -200,7 +200,7 @@ async fn commit_of_an_abandoned_import_passes_the_write_gate_until_it_has_finish
     let gate_count = Arc::new(AtomicU32::new(0));
     let counter = gate_count.clone();
     stage_after_publication(store, 0..1000).await;
-    store.set_write_gate(Arc::new(move |_, _| {
+    get_host(store).set_write_gate(Arc::new(move |_, _| {
         counter.fetch_add(1, Ordering::SeqCst);
         Box::pin(async { true })
     }));

@@ -1,5 +1,7 @@
 //! A group of store nodes in one process, on temporary directories.
 
+mod host;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -17,12 +19,15 @@ use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{
     HistorySettings, Role, SaveOutcome, Store, StoreConfig, StoreOptions, StoredReport, Witness,
 };
+use nilhaven_time::TimeReading;
 use nilhaven_transport::certificates::{self, CertifiedKey};
 use nilhaven_transport::{Faults, LinkDelays, Trust};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+
+pub use self::host::TestHost;
 
 /// Only a failing test waits this long.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -308,13 +313,12 @@ impl<M: Machines> GroupOn<M> {
 
     fn connect_store(&self, store: Store) -> Store {
         store.set_history_settings(self.history_settings);
-        let witness = self.witness.clone();
-        store.set_witness_source(Arc::new(move || {
-            let mut receiver = witness.subscribe();
-            Box::pin(async move { receiver.wait_for(Option::is_some).await.unwrap().unwrap() })
-        }));
         let read_unix_ms: fn() -> u64 = M::read_unix_ms;
-        set_clock(&store, Arc::new(move || Some(read_unix_ms())));
+        let read_time = move || TimeReading::from_exact_time(read_unix_ms() as i64);
+        store.set_host(Arc::new(TestHost::new(
+            self.witness.clone(),
+            Arc::new(read_time),
+        )));
         store
     }
 
@@ -432,11 +436,4 @@ impl<M: Machines> GroupOn<M> {
             &self.get_data_directory(node),
         );
     }
-}
-
-pub fn set_clock(store: &Store, read_clock: Arc<dyn Fn() -> Option<u64> + Send + Sync>) {
-    store.set_time_source(Arc::new(move || nilhaven_time::TimeReading {
-        expiry_ms: read_clock().map(|time_ms| time_ms as i64),
-        ..Default::default()
-    }));
 }

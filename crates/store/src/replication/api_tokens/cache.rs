@@ -270,7 +270,7 @@ mod tests {
             (Some(7_200_000), 3, Some(2)),
         ] {
             let (cache, start_ms) = (TokenCache::new(timeout_ms, group_size), get_boot_time_ms());
-            assert!(!cache.is_confirmed(&Fence::default()));
+            assert!(!cache.is_confirmed(&Fence::new(Default::default())));
             cache.confirm_table(&TokenTable::default(), Inheritance::Allowed);
             let until_ms = cache.confirmed_until_ms.load(Ordering::Acquire);
             let hours = (until_ms < u64::MAX).then(|| (until_ms - start_ms) / 3_600_000);

@@ -7,12 +7,12 @@
 pub(crate) mod facts;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::watch;
 
 use self::facts::Facts;
+use crate::replication::host::{Host, SharedHost};
 use crate::replication::node::Node;
 use crate::types::clock::get_boot_time_ms;
 
@@ -23,11 +23,8 @@ const UNLIMITED_MS: u64 = u64::MAX;
 /// A keyed hash of one fact about the member.
 pub type FenceTag = [u8; 8];
 
-/// Adds tags to the member's fence without waiting, and returns whether all of them are stored.
-pub type FenceWriter = Arc<dyn Fn(&[FenceTag]) -> bool + Send + Sync>;
-
 pub(crate) struct Fence {
-    pub writer: OnceLock<FenceWriter>,
+    host: SharedHost,
     pub facts: watch::Sender<Facts>,
     /// [`Facts::is_check_outdated`], for lookups.
     is_check_outdated: AtomicBool,
@@ -35,18 +32,20 @@ pub(crate) struct Fence {
     pub lease_end_ms: AtomicU64,
 }
 
-impl Default for Fence {
-    fn default() -> Self {
+impl Fence {
+    pub(crate) fn new(host: SharedHost) -> Self {
         Self {
-            writer: OnceLock::new(),
+            host,
             facts: watch::Sender::default(),
             is_check_outdated: false.into(),
             lease_end_ms: UNLIMITED_MS.into(),
         }
     }
-}
 
-impl Fence {
+    fn find_writer(&self) -> Option<&dyn Host> {
+        (self.host.get().map(|host| &**host)).filter(|host| host.has_fence())
+    }
+
     /// Returns whether the node has applied every tag that was stored [`crate::LEASE_DURATION`] ago.
     pub(crate) fn has_lease(&self) -> bool {
         get_boot_time_ms() < self.lease_end_ms.load(Ordering::Acquire)
@@ -77,13 +76,13 @@ impl Fence {
     }
 
     pub(crate) fn is_enabled(&self) -> bool {
-        self.writer.get().is_some() || self.lease_end_ms.load(Ordering::Acquire) != UNLIMITED_MS
+        self.find_writer().is_some() || self.lease_end_ms.load(Ordering::Acquire) != UNLIMITED_MS
     }
 
     /// Adds `tags`, and returns whether they are stored.
     pub(crate) fn store_tags(&self, tags: &[FenceTag]) -> bool {
-        match self.writer.get() {
-            Some(writer) => writer(tags),
+        match self.find_writer() {
+            Some(writer) => writer.store_fence_tags(tags),
             None => !self.is_enabled(),
         }
     }

@@ -91,9 +91,9 @@ pub(crate) enum Request {
     },
     /// Asks for the API tokens and revocations that the receiver knows of.
     ApiTokens,
-    /// The response is an `Option<Vec<u8>>` from the receiver's `TraceSource`.
+    /// The response is an `Option<Vec<u8>>` from the receiver's host.
     QueryTraces(TraceRequest),
-    /// The response is an `Option<Vec<u8>>` from the receiver's `ClockSource`.
+    /// The response is an `Option<Vec<u8>>` from the receiver's host.
     Clock,
     /// The response is the receiver's `Fitness`.
     Fitness,

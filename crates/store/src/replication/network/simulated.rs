@@ -20,6 +20,8 @@ use crate::types::runtime::simulated::Process;
 use crate::types::runtime::spawn;
 
 const REDIAL_DELAY_MS: Range<u64> = 100..250;
+/// An index file has its tokens in the order of a hash table, whose seed no simulation controls.
+const HASHED_FRAME_BYTES: usize = 128;
 const RETRANSMISSION_DELAY_MS: Range<u64> = 200..600;
 
 /// The faults of one direction between two nodes.
@@ -49,20 +51,18 @@ pub(crate) struct Network {
     /// By the numbers of the listening and the dialing node.
     listeners: Mutex<BTreeMap<(u8, u8), Listener>>,
     endpoints: Mutex<BTreeMap<u8, Arc<Notify>>>,
-    /// Covers the time, the path and the bytes of every frame.
+    /// Covers the time, the path, the length and the start of every frame.
     traffic_hash: Mutex<blake3::Hasher>,
 }
 
 impl Network {
     /// Closes every connection of `node`, which drops the frames that are on their way to it.
-    #[expect(dead_code)]
     pub(crate) fn reset_connections(&self, node: u8) {
         if let Some(resets) = self.endpoints.lock().get(&node) {
             resets.notify_waiters();
         }
     }
 
-    #[expect(dead_code)]
     pub(crate) fn get_traffic_hash(&self) -> blake3::Hash {
         self.traffic_hash.lock().finalize()
     }
@@ -133,10 +133,18 @@ impl SimulatedEndpoint {
         let Some(sender) = self.senders.lock().get(&peer).cloned() else {
             return false;
         };
+        let time_ms = crate::types::clock::get_boot_time_ms();
+        tracing::trace!(
+            time_ms,
+            peer,
+            frame = hex::encode(&frame),
+            "sending a frame"
+        );
         (self.network.traffic_hash.lock())
-            .update(&crate::types::clock::get_boot_time_ms().to_le_bytes())
+            .update(&time_ms.to_le_bytes())
             .update(&[self.local, peer])
-            .update(&frame);
+            .update(&frame.len().to_le_bytes())
+            .update(&frame[..frame.len().min(HASHED_FRAME_BYTES)]);
         let link = self.network.get_conditions((self.local, peer));
         let mut delay = link.delay + link.max_jitter.mul_f64(rand::random());
         if rand::random_bool(link.loss_probability) {

@@ -5,19 +5,19 @@
 //! overwrites no other log, and a node whose disk has the entry founds the next generation.
 
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use itertools::Itertools;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::replication::fence::facts::PassedCheck;
 use crate::replication::fence::{Fence, update_facts};
+use crate::replication::host::SharedHost;
 use crate::replication::lease::read_current_state;
 use crate::replication::node::Node;
 use crate::replication::replica::Replica;
@@ -188,9 +188,6 @@ impl HistoryRequirement {
     }
 }
 
-/// Reads the member's newest witness as of the call or later, however long that takes.
-pub type WitnessSource = Arc<dyn Fn() -> BoxFuture<'static, Witness> + Send + Sync>;
-
 /// What one run of Raft knows.
 struct Run {
     started_at: Instant,
@@ -227,7 +224,7 @@ impl Run {
 }
 
 pub(crate) struct History {
-    pub source: SetOnce<WitnessSource>,
+    host: SharedHost,
     pub settings: OnceLock<HistorySettings>,
     pub fence: Fence,
     run: Mutex<Run>,
@@ -239,11 +236,11 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(host: SharedHost) -> Self {
         Self {
-            source: SetOnce::new(),
+            host: host.clone(),
             settings: OnceLock::new(),
-            fence: Fence::default(),
+            fence: Fence::new(host),
             run: Mutex::new(Run::new()),
             is_current: false.into(),
             was_behind: false.into(),
@@ -342,8 +339,7 @@ impl History {
     }
 
     pub(crate) async fn read_witness(&self) -> Witness {
-        let source = self.source.wait().await;
-        source().await
+        self.host.wait().await.read_witness().await
     }
 }
 

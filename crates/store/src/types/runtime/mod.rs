@@ -92,3 +92,12 @@ pub(crate) fn block_on<F: Future>(future: F) -> F::Output {
     }
     futures::executor::block_on(future)
 }
+
+/// Awaits work on a thread that another crate owns. In a simulation, no time passes meanwhile.
+pub(crate) async fn wait_for_thread<F: Future>(work: F) -> F::Output {
+    #[cfg(test)]
+    if simulated::Process::find_current().is_some() {
+        return futures::executor::block_on(work);
+    }
+    work.await
+}

@@ -195,7 +195,6 @@ impl Process {
     }
 
     /// Sets the time that each sync of the Raft log takes.
-    #[expect(dead_code)]
     pub(crate) fn set_sync_delay(&self, delay: Duration) {
         self.state.lock().sync_delay = delay;
     }
