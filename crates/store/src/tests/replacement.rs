@@ -256,3 +256,30 @@ async fn transfer_starts_over_once_its_source_has_restarted() {
     group.start_all().await;
     assert_eq!(group.get_store(new_node).get_status().token_count, 50_000);
 }
+
+#[apply(simulated_test)]
+#[should_panic(expected = "the group needs an operator")]
+async fn known_issue_intact_node_replaces_two_disks_that_are_lost_while_it_rejoins() {
+    let mut group = Group::start(3).await;
+    let leader = group.find_leader().await;
+    let rejoining_node = (leader + 1) % 3;
+    group.kill_node(rejoining_node);
+    group.start_node(rejoining_node);
+    let store = group.get_store(rejoining_node);
+    wait_until("the node runs Raft", || {
+        store.inner.node.get_replica().is_ok()
+    })
+    .await;
+    super::harness::get_process(store).set_sync_delay(std::time::Duration::from_secs(60));
+    save_with_retries(group.get_store(leader), create_reports(0..1)).await;
+    (group.witness).send_replace(group.get_store(leader).get_leader_witness());
+
+    group.kill_all();
+    group.erase_disk(leader);
+    group.erase_disk((leader + 2) % 3);
+    group.start_stopped_nodes();
+    let store = group.get_store(rejoining_node);
+    let is_behind = || store.check_history() == Err(HistoryError::Behind);
+    wait_until("the history is checked", || store.is_ready() || is_behind()).await;
+    assert!(!is_behind(), "the group needs an operator");
+}

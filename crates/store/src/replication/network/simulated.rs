@@ -16,12 +16,11 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::links::IDLE_TIMEOUT;
+use super::messages::Frame;
 use crate::types::runtime::simulated::Process;
 use crate::types::runtime::spawn;
 
 const REDIAL_DELAY_MS: Range<u64> = 100..250;
-/// An index file has its tokens in the order of a hash table, whose seed no simulation controls.
-const HASHED_FRAME_BYTES: usize = 128;
 const RETRANSMISSION_DELAY_MS: Range<u64> = 200..600;
 
 /// The faults of one direction between two nodes.
@@ -51,7 +50,8 @@ pub(crate) struct Network {
     /// By the numbers of the listening and the dialing node.
     listeners: Mutex<BTreeMap<(u8, u8), Listener>>,
     endpoints: Mutex<BTreeMap<u8, Arc<Notify>>>,
-    /// Covers the time, the path, the length and the start of every frame.
+    /// Covers the time and the path of every frame, and its bytes unless it is a response. That may hold an index
+    /// file, whose layout follows a hash table with a seed from memory addresses.
     traffic_hash: Mutex<blake3::Hasher>,
 }
 
@@ -140,11 +140,11 @@ impl SimulatedEndpoint {
             frame = hex::encode(&frame),
             "sending a frame"
         );
+        let is_response = matches!(postcard::from_bytes(&frame), Ok(Frame::Response { .. }));
         (self.network.traffic_hash.lock())
             .update(&time_ms.to_le_bytes())
             .update(&[self.local, peer])
-            .update(&frame.len().to_le_bytes())
-            .update(&frame[..frame.len().min(HASHED_FRAME_BYTES)]);
+            .update(if is_response { &[] } else { &frame });
         let link = self.network.get_conditions((self.local, peer));
         let mut delay = link.delay + link.max_jitter.mul_f64(rand::random());
         if rand::random_bool(link.loss_probability) {

@@ -21,7 +21,7 @@ use crate::types::log_ids::{LogId, Vote};
 use crate::types::runtime::{Spawner, block_on, spawn_thread};
 
 const BUFFERED_CHUNK_COUNT: usize = 4;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The leader gets a response at least this often, and then asks again.
 const POLL_DURATION: Duration = Duration::from_secs(1);

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::messages::{AppendResponse, RaftMessage};
 use super::raft_client::{REPLICATION_TIMEOUT, RaftClient};
-use super::snapshot_receiver::TransferStatus;
+use super::snapshot_receiver::{CHUNK_TIMEOUT, TransferStatus};
 use crate::engine::executor::DiskExecutor;
 use crate::state::operations::{Membership, Types};
 use crate::storage::snapshot::{Chunk, Cursor, Snapshot, SnapshotData, SnapshotSource};
@@ -22,8 +22,6 @@ use crate::types::error::Unavailability;
 use crate::types::log_ids::{LogId, Vote};
 use crate::types::runtime::spawn_blocking;
 
-/// Covers syncing and loading the largest index.
-const INSTALL_TIMEOUT: Duration = Duration::from_secs(900);
 /// A leader waits this long for a source that does not respond, before it makes its own offer.
 const SOURCE_TIMEOUT_MS: u64 = 30_000;
 /// An unread snapshot stays open for this long while its receiver is a learner, which covers a reboot.
@@ -91,7 +89,8 @@ impl OpenSnapshots {
     }
 }
 
-/// Returns once the target has everything up to `snapshot`, or a higher vote.
+/// Returns once the target has everything up to `snapshot`, or a higher vote. After a timeout it asks again,
+/// because a lost frame cannot be told from an installation, which can take minutes.
 pub(super) async fn send_snapshot(
     client: &RaftClient,
     vote: Vote,
@@ -104,9 +103,11 @@ pub(super) async fn send_snapshot(
     let own_offer = source.create_offer(client.local, meta);
     let mut unoffered_source = Some(*source);
     loop {
-        let status: TransferStatus = client
-            .call(RaftMessage::GetTransfer, INSTALL_TIMEOUT)
-            .await?;
+        let status: TransferStatus =
+            match client.call(RaftMessage::GetTransfer, CHUNK_TIMEOUT).await {
+                Err(Unavailability::Timeout) => continue,
+                result => result?,
+            };
         if status.applied == last_log_id || client.log.can_continue_from(status.applied).await? {
             client.snapshots.0.lock().remove(&receiver);
             return send_entries(client, vote, status.applied.min(last_log_id), last_log_id).await;
@@ -129,7 +130,10 @@ pub(super) async fn send_snapshot(
             }
         };
         let message = RaftMessage::FetchSnapshot { vote, offer };
-        let receiver_vote: Option<Vote> = client.call(message, INSTALL_TIMEOUT).await?;
+        let receiver_vote: Option<Vote> = match client.call(message, CHUNK_TIMEOUT).await {
+            Err(Unavailability::Timeout) => None,
+            result => result?,
+        };
         if let Some(higher_vote) = receiver_vote.filter(|&other| other > vote) {
             return Ok(SnapshotResponse::new(higher_vote));
         }
@@ -184,7 +188,9 @@ mod tests {
     use openraft::RaftSnapshotBuilder;
 
     use super::*;
-    use crate::tests::harness::{Group, apply, create_reports, save_with_retries, simulated_test};
+    use crate::tests::harness::{
+        Group, TestMachines, apply, create_reports, save_with_retries, simulated_test, wait_until,
+    };
 
     const TRANSFER: (u8, u64) = (1, 7);
 
@@ -192,6 +198,38 @@ mod tests {
         let replica = group.get_store(0).inner.node.get_replica().unwrap();
         let read = (replica.open_snapshots).read_chunk(&replica.storage.disk, TRANSFER, cursor);
         read.await.unwrap()
+    }
+
+    #[apply(simulated_test)]
+    async fn transfer_continues_after_a_lost_response() {
+        let mut group = Group::new(3);
+        group.options.retained_log_bytes = 1_000;
+        group.start_all().await;
+        save_with_retries(group.get_store(0), create_reports(0..100)).await;
+        // Maintenance purges the log once a second.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let leader = group.find_leader().await;
+        let receiver = (leader + 1) % 3;
+        group.kill_node(receiver);
+        group.erase_disk(receiver);
+        group.start_node(receiver);
+        group.set_link_delay(receiver, Duration::from_millis(50));
+        let partial_path = group.get_data_directory(receiver).join("partial-state");
+        wait_until("the transfer starts", || partial_path.exists()).await;
+
+        let TestMachines::Simulated(machines) = &group.machines else {
+            unreachable!("the test is simulated");
+        };
+        for loss_probability in [1.0, 0.0] {
+            machines.network.conditions.send_modify(|conditions| {
+                let link = conditions
+                    .entry((receiver as u8, leader as u8))
+                    .or_default();
+                link.loss_probability = loss_probability;
+            });
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        group.wait_until_ready().await;
     }
 
     #[apply(simulated_test)]

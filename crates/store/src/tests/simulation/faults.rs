@@ -113,6 +113,12 @@ impl Member {
         change(&mut self.machines.lock()[node].faults.lock());
     }
 
+    /// Such a disk cannot replace the other two without an operator (journal/bugs/rejoining-node-holds-only-copies.md).
+    fn has_write_copies(&self, node: usize) -> bool {
+        let path = self.group.get_data_directory(node).join("write-copies");
+        fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
+    }
+
     /// Kills `node`, and then either replaces its disk as `kind` says or keeps a copy of it.
     fn restart_from_disk(&self, node: usize, kind: FaultKind) {
         self.kill_node(node);
@@ -122,11 +128,11 @@ impl Member {
         let path = self.group.get_data_directory(node);
         let copy_path = path.with_extension(format!("copy-{}", rand::random_range(0..2)));
         let machines = &mut *self.machines.lock();
-        let bad_count = machines
-            .iter()
-            .filter(|machine| machine.has_bad_disk)
-            .count();
-        let may_lose_disk = machines[node].has_bad_disk || bad_count < MAX_BAD_DISK_COUNT;
+        let is_bad = |other: usize| machines[other].has_bad_disk || self.has_write_copies(other);
+        let may_lose_disk = (0..self.group.size)
+            .filter(|&other| other != node && is_bad(other))
+            .count()
+            < MAX_BAD_DISK_COUNT;
         match kind {
             FaultKind::EmptyDisk if may_lose_disk => _ = fs::remove_dir_all(&path),
             FaultKind::OldDisk if may_lose_disk && copy_path.exists() => {

@@ -32,7 +32,7 @@ const LOOKUPS_PER_COMPARISON: usize = 10;
 /// What a seed has done. Equal summaries show an exact replay.
 #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Summary {
-    /// Covers the time, the length and the start of every frame.
+    /// Covers the time of every frame, and the bytes of every request.
     pub traffic_hash: String,
     pub virtual_s: u64,
     pub event_counts: BTreeMap<String, u64>,
