@@ -86,22 +86,9 @@ impl Api {
         self.send_with_headers(node, token, None, method, path, body)
     }
 
-    /// Sends one request with the node's own token, and with `reason` for the audit log.
+    /// Like [`Self::send_with_token`], with `reason` for the audit log.
     #[track_caller]
-    pub fn send_with_reason(
-        &self,
-        node: &str,
-        reason: &str,
-        method: &str,
-        path: &str,
-        body: &str,
-    ) -> Response {
-        let token = self.file.get_api_token(node).unwrap();
-        self.send_with_headers(node, token, Some(reason), method, path, body)
-    }
-
-    #[track_caller]
-    fn send_with_headers(
+    pub fn send_with_headers(
         &self,
         node: &str,
         token: &str,

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::run::Run;
 use super::state::Backup;
-use super::store::Store;
+use super::tenants::{Stores, Tenant};
 use crate::harness::{BackgroundProcess, run_failing, wait_until};
 use crate::lost_disks::NODES;
 
@@ -21,24 +21,41 @@ fn format_file_arguments(index: usize, base_index: Option<usize>) -> String {
 }
 
 impl Run {
-    fn run_recorded_command(&mut self, arguments: String) {
+    pub fn run_recorded_command(&mut self, arguments: String) {
         self.record_step(arguments.clone());
         self.member.run_command(&arguments);
     }
 
     pub fn write_export(&mut self) {
-        self.run_recorded_command(format!("export {} --overwrite", self.get_export_name()));
-        self.model.export = Some(self.model.store.export_reports());
+        for tenant in self.generator.tenants.clone() {
+            self.run_recorded_command(format!(
+                "export {} --overwrite",
+                self.format_export_arguments(tenant)
+            ));
+            let export = self.model.stores.get_store(tenant).export_reports();
+            self.model.exports.insert(tenant, export);
+        }
     }
 
-    fn get_export_name(&self) -> &'static str {
-        ["export.csv", "export.jsonl"][self.seed as usize % 2]
+    fn format_export_arguments(&self, tenant: Tenant) -> String {
+        let extension = ["csv", "jsonl"][self.seed as usize % 2];
+        match tenant {
+            Tenant::Sponsor => format!("export.{extension}"),
+            Tenant::Sponsored(_) => format!("{tenant}.{extension} --tenant {tenant}"),
+        }
     }
 
     pub fn import_export(&mut self) {
-        self.run_recorded_command(format!("import --rebuild {}", self.get_export_name()));
-        let export = self.model.export.clone().unwrap();
-        self.model.store.merge_backup(&export);
+        for (tenant, export) in self.model.exports.clone() {
+            self.run_recorded_command(format!(
+                "import --rebuild {}",
+                self.format_export_arguments(tenant)
+            ));
+            self.model
+                .stores
+                .get_store_mut(tenant)
+                .merge_backup(&export);
+        }
     }
 
     /// Draws a full backup that the member contains. It must refuse to replace one whose reports it lacks.
@@ -50,7 +67,7 @@ impl Run {
         if backup.is_contained {
             return Some(index);
         }
-        if self.model.store.lacks_reports_of(&backup.contents) {
+        if self.model.stores.lacks_reports_of(&backup.contents) {
             let arguments = format!("backup {}", format_file_arguments(index, None));
             self.record_step(format!("{arguments}, which must fail"));
             run_failing(&mut self.member.build_command(&arguments));
@@ -65,7 +82,7 @@ impl Run {
         let files = format_file_arguments(index, base_index);
         self.run_recorded_command(format!("backup {files}{option}"));
         let backup = Backup {
-            contents: self.model.store.clone(),
+            contents: self.model.stores.clone(),
             base_index,
             is_contained: true,
         };
@@ -104,7 +121,7 @@ impl Run {
         self.run_restore(&files, &contents);
     }
 
-    fn run_restore(&mut self, files: &str, contents: &[Store]) {
+    fn run_restore(&mut self, files: &str, contents: &[Stores]) {
         self.run_recorded_command(format!("restore {files}"));
         for backup in contents {
             self.model.restore_backup(backup);
@@ -136,13 +153,13 @@ impl Run {
             }
             let position = self.read_followed_position().ok_or("no file")?;
             let path = format!("/v1/report-changes?backup_version=4&after={position}");
-            let changes = self.member.read_json(NODES[0], &path);
+            let changes = self.member.read_json((Tenant::Sponsor, NODES[0]), &path);
             let is_current =
                 changes["contiguous"] == true && changes["page"]["reports"] == json!([]);
             is_current.then_some(()).ok_or(changes.to_string())
         });
         let followed_backup = self.model.followed_backup.as_mut().unwrap();
-        followed_backup.merge_backup(&self.model.store);
+        followed_backup.merge_backup(&self.model.stores);
     }
 
     /// Returns the position in the header of the followed directory's last file.

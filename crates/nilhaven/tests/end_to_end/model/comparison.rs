@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 
-use super::member::{Member, PEER_NODE};
+use super::member::{Client, Member, PEER_NODE};
 use super::requests::{derive_token_secret, encode_device, encode_report};
 use super::state::Model;
+use super::tenants::Tenant;
 use super::write::{DEVICES, Decision, RACE_DEVICE};
 use crate::harness::{Api, build_query, wait_until};
 
@@ -16,12 +17,14 @@ pub const REASON_PREFIX: &str = "write";
 type Rows = BTreeMap<String, Value>;
 
 /// A read reflects every earlier acknowledgement, so only tokens and levels are waited for.
-pub fn compare_all(member: &Member, node: &str, model: &Model) {
-    compare_reports(member, node, model);
-    compare_disputes(member, node, model);
-    compare_outcomes(member, node, model);
-    compare_approvals(member, node, model);
-    compare_audit_log(member, node, model);
+pub fn compare_all(member: &Member, node: &str, tenants: &[Tenant], model: &Model) {
+    for &tenant in tenants {
+        compare_reports(member, (tenant, node), model);
+        compare_disputes(member, (tenant, node), model);
+        compare_outcomes(member, (tenant, node), model);
+        compare_audit_log(member, (tenant, node), model);
+    }
+    compare_approvals(member, (Tenant::Sponsor, node), model);
     compare_tokens(member, node, model);
     compare_levels(member, model);
 }
@@ -54,10 +57,11 @@ fn normalize_report(mut report: Value) -> Value {
     report
 }
 
-fn compare_reports(member: &Member, node: &str, model: &Model) {
-    let mut expected = build_rows(&model.store.retracted_ids, "retracted");
-    for (report_id, report) in &model.store.reports {
-        let suspended_devices = model.store.list_suspended_devices(report_id);
+fn compare_reports(member: &Member, client: Client, model: &Model) {
+    let store = model.stores.get_store(client.0);
+    let mut expected = build_rows(&store.retracted_ids, "retracted");
+    for (report_id, report) in &store.reports {
+        let suspended_devices = store.list_suspended_devices(report_id);
         let mut row = encode_report(report_id, &report.content);
         row["revision"] = json!(report.revision);
         row["state"] = json!(if report.is_expired(model.max_age_days) {
@@ -71,7 +75,7 @@ fn compare_reports(member: &Member, node: &str, model: &Model) {
         expected.insert(report_id.clone(), normalize_report(row));
     }
     let mut actual = Rows::new();
-    for page in member.read_pages(node, "/v1/reports") {
+    for page in member.read_pages(client, "/v1/reports") {
         for report in page["reports"].as_array().unwrap() {
             let row = normalize_report(report.clone());
             actual.insert(get_text(&report["report_id"]), row);
@@ -83,9 +87,9 @@ fn compare_reports(member: &Member, node: &str, model: &Model) {
     assert_equal_rows("reports", &expected, &actual);
 }
 
-fn compare_disputes(member: &Member, node: &str, model: &Model) {
-    let store = &model.store;
-    let actual = (member.read_list(node, "/v1/disputes", "disputes").iter())
+fn compare_disputes(member: &Member, client: Client, model: &Model) {
+    let store = model.stores.get_store(client.0);
+    let actual = (member.read_list(client, "/v1/disputes", "disputes").iter())
         .map(|dispute| (get_text(&dispute["dispute_id"]), dispute["state"].clone()))
         .collect();
     let expected = build_rows(&store.own_disputes, "open");
@@ -104,7 +108,7 @@ fn compare_disputes(member: &Member, node: &str, model: &Model) {
     }
     let incoming_ids = member.incoming_ids.lock().unwrap();
     let mut actual = Rows::new();
-    for dispute in member.read_list(node, "/v1/incoming-disputes", "disputes") {
+    for dispute in member.read_list(client, "/v1/incoming-disputes", "disputes") {
         let known = incoming_ids.iter().find(|(_, id)| dispute["id"] == **id);
         let (dispute_id, _) = known.unwrap_or_else(|| panic!("unknown dispute: {dispute}"));
         // A dispute that the store has lost arrives again at some time, as undecided.
@@ -117,10 +121,11 @@ fn compare_disputes(member: &Member, node: &str, model: &Model) {
     assert_equal_rows("incoming disputes", &expected, &actual);
 }
 
-fn compare_outcomes(member: &Member, node: &str, model: &Model) {
-    let statistics = member.read_json(node, "/v1/statistics");
+fn compare_outcomes(member: &Member, client: Client, model: &Model) {
+    let store = model.stores.get_store(client.0);
+    let statistics = member.read_json(client, "/v1/statistics");
     for (field, is_fraud) in [("confirmed_hits", true), ("false_alarms", false)] {
-        let amounts: Vec<_> = (model.store.outcomes.values())
+        let amounts: Vec<_> = (store.outcomes.values())
             .filter(|outcome| outcome.is_fraud == is_fraud)
             .map(|outcome| outcome.amount_minor)
             .collect();
@@ -132,27 +137,30 @@ fn compare_outcomes(member: &Member, node: &str, model: &Model) {
     }
 }
 
-fn compare_approvals(member: &Member, node: &str, model: &Model) {
-    let approvals = member.read_list(node, "/v1/approvals", "approvals");
+fn compare_approvals(member: &Member, client: Client, model: &Model) {
+    let store = model.stores.get_store(client.0);
+    let approvals = member.read_list(client, "/v1/approvals", "approvals");
     let actual = (approvals.iter().map(|approval| &approval["grant"]))
         .map(|grant| (get_text(&grant["caller"]), grant["action"].clone()))
         .collect();
-    let expected = build_rows(&model.store.approved_callers, "export");
+    let expected = build_rows(&store.approved_callers, "export");
     assert_equal_rows("approvals", &expected, &actual);
 }
 
-fn compare_audit_log(member: &Member, node: &str, model: &Model) {
-    let reasons: BTreeSet<_> = (member.read_list(node, "/v1/audit", "entries").iter())
+fn compare_audit_log(member: &Member, client: Client, model: &Model) {
+    let store = model.stores.get_store(client.0);
+    let reasons: BTreeSet<_> = (member.read_list(client, "/v1/audit", "entries").iter())
         .filter_map(|entry| Some(entry["reason"].as_str()?.to_owned()))
         .filter(|reason| reason.starts_with(REASON_PREFIX))
         .collect();
-    let [expected, actual] = [&model.store.audit_reasons, &reasons]
+    let [expected, actual] = [&store.audit_reasons, &reasons]
         .map(|reasons| build_rows(reasons.difference(&model.optional_reasons), "present"));
     assert_equal_rows("audit entries", &expected, &actual);
 }
 
 fn compare_tokens(member: &Member, node: &str, model: &Model) {
-    for name in &model.issued_tokens {
+    let deleted_names = Vec::from_iter(model.stores.deleted_tenants.iter().map(Tenant::to_string));
+    for name in model.issued_tokens.iter().chain(&deleted_names) {
         // A valid token lacks the route's scope.
         let expected_status = if model.is_token_valid(name) { 403 } else { 401 };
         wait_until(&format!("status {expected_status} for {name}"), || {
@@ -171,7 +179,7 @@ fn list_devices() -> Vec<&'static str> {
 
 pub fn list_levels(model: &Model) -> Value {
     (list_devices().iter())
-        .map(|device| model.store.get_level(device, model.max_age_days))
+        .map(|device| model.stores.get_level(device, model.max_age_days))
         .collect()
 }
 

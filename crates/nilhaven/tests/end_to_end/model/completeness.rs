@@ -10,8 +10,8 @@ use super::kinds::ProcedureKind::{
 };
 use super::kinds::WriteKind::{
     Amend, ChangeLevel, ChangeLevels, CreateToken, GrantApproval, OpenDispute, PruneAudit, Purge,
-    ReceiveDispute, RecordOutcome, Retract, RevokeToken, Save, SaveBatch, StageBatch, Suspend,
-    Uphold,
+    ReceiveDispute, RecordOutcome, Retract, RetractRevision, RevokeToken, Save, SaveBatch,
+    StageBatch, Suspend, Uphold,
 };
 use super::kinds::{ProcedureKind, WriteKind};
 use crate::harness::TestCluster;
@@ -122,10 +122,7 @@ const OPERATIONS: &[(&str, Source)] = &[
     ("Self::RestoreServiceLevel", SCORING),
     ("Self::Retokenize", UPGRADE),
     ("Self::Retract", Write(Retract)),
-    (
-        "Self::RetractRevision",
-        Exempt("only a condition on Retract, which the store's tests check"),
-    ),
+    ("Self::RetractRevision", Write(RetractRevision)),
     ("Self::Save", Write(Save)),
     ("Self::SetApproval", UPGRADE),
     ("Self::SetNormalizationVersion", UPGRADE),

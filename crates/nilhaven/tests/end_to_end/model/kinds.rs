@@ -12,6 +12,7 @@ pub enum WriteKind {
     ChangeLevel,
     ChangeLevels,
     Retract,
+    RetractRevision,
     Purge,
     OpenDispute,
     ReceiveDispute,
@@ -51,6 +52,8 @@ pub enum ProcedureKind {
     Compact,
     RestartMember,
     LoseSomeDisks,
+    /// Deletes a tenant, and creates another. A run without tenants omits it.
+    ReplaceTenant,
     RestoreIntoCurrentStore,
     /// This and the following kinds first lose all disks.
     RestoreFull,

@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 use super::kinds::WriteKind;
 use super::monitor::RecoveryMonitor;
 use super::run::Run;
-use super::store::Store;
+use super::tenants::{Stores, Tenant};
 use super::write::Write;
 use crate::lost_disks::NODES;
 
@@ -25,14 +25,15 @@ impl Run {
         self.record_step(format!("erase all disks, token files: {has_token_file}"));
         self.member.replace_disks(&NODES, has_token_file);
         assert!(self.member.wait_for_history(), "empty disks are not behind");
-        let mut remainder = Store::default();
+        let mut remainder = Stores::default();
         if !has_token_file {
-            remainder.token_names = self.model.store.token_names.clone();
+            remainder.get_store_mut(Tenant::Sponsor).token_names =
+                self.model.get_sponsor().token_names.clone();
         }
         self.begin_recovery(remainder);
     }
 
-    fn begin_recovery(&mut self, remainder: Store) {
+    fn begin_recovery(&mut self, remainder: Stores) {
         self.model.lose_store(remainder);
         self.monitor = Some(RecoveryMonitor::start(&self.member));
     }
@@ -92,13 +93,14 @@ impl Run {
         let has_token_file = matches!(write, Write::RevokeToken(_));
         self.record_step("copy all disks".to_owned());
         self.member.copy_disks(has_token_file);
-        let mut remainder = self.model.store.clone();
+        let mut remainder = self.model.stores.clone();
         let planned = self.plan_write(write);
         self.send_writes(std::slice::from_ref(&planned));
         self.record_step("return to the copies".to_owned());
         self.member.replace_disks(&NODES, has_token_file);
         if self.member.wait_for_history() {
-            remainder.token_names = self.model.store.token_names.clone();
+            remainder.get_store_mut(Tenant::Sponsor).token_names =
+                self.model.get_sponsor().token_names.clone();
             return self.begin_recovery(remainder);
         }
         self.record_step("the store is current".to_owned());

@@ -8,12 +8,17 @@ use std::sync::Mutex;
 
 use serde_json::Value;
 
-use crate::harness::{EXECUTABLE, TestCluster, TestDirectory, wait_until};
+use super::requests::derive_token_secret;
+use super::tenants::Tenant;
+use crate::harness::{EXECUTABLE, Response, TestCluster, TestDirectory, wait_until};
 use crate::lost_disks::{MEMBER, NODES};
 
 /// A node of another member, which queries and disputes.
 pub const PEER_NODE: &str = "m00-0";
 const TOKEN_FILE: &str = "manifests/api-tokens.json";
+
+/// The tenant whose credentials a request has, and the node that gets it.
+pub type Client<'a> = (Tenant, &'a str);
 
 pub struct Member {
     pub cluster: TestCluster,
@@ -64,29 +69,50 @@ impl Member {
         String::from_utf8(output.stdout).unwrap()
     }
 
+    /// Sends a request with the credentials of `tenant`, until its status is not 503.
     #[track_caller]
-    pub fn read_json(&self, node: &str, path: &str) -> Value {
-        let response = self.cluster.send_until_available(node, "GET", path, "");
+    pub fn send_request(
+        &self,
+        (tenant, node): Client,
+        reason: Option<&str>,
+        (method, path): (&str, &str),
+        body: &str,
+    ) -> Response {
+        let token = match tenant {
+            Tenant::Sponsor => self.cluster.file.get_api_token(node).unwrap().to_owned(),
+            Tenant::Sponsored(_) => derive_token_secret(&tenant.to_string()),
+        };
+        wait_until("a status other than 503", || {
+            match (self.cluster).send_with_headers(node, &token, reason, method, path, body) {
+                response if response.status == 503 => Err(response),
+                response => Ok(response),
+            }
+        })
+    }
+
+    #[track_caller]
+    pub fn read_json(&self, client: Client, path: &str) -> Value {
+        let response = self.send_request(client, None, ("GET", path), "");
         assert_eq!(response.status, 200, "{path}: {response:?}");
         response.json
     }
 
     /// Reads every page of the list at `path`.
-    pub fn read_pages(&self, node: &str, path: &str) -> Vec<Value> {
-        let mut pages = vec![self.read_json(node, path)];
+    pub fn read_pages(&self, client: Client, path: &str) -> Vec<Value> {
+        let mut pages = vec![self.read_json(client, path)];
         loop {
             let after = match &pages.last().unwrap()["next_after"] {
                 Value::Null => return pages,
                 Value::String(text) => text.clone(),
                 number => number.to_string(),
             };
-            pages.push(self.read_json(node, &format!("{path}?after={after}")));
+            pages.push(self.read_json(client, &format!("{path}?after={after}")));
         }
     }
 
     /// Reads the array `field` of every page of the list at `path`.
-    pub fn read_list(&self, node: &str, path: &str, field: &str) -> Vec<Value> {
-        (self.read_pages(node, path).iter())
+    pub fn read_list(&self, client: Client, path: &str, field: &str) -> Vec<Value> {
+        (self.read_pages(client, path).iter())
             .flat_map(|page| page[field].as_array().unwrap().clone())
             .collect()
     }
@@ -96,7 +122,7 @@ impl Member {
     pub fn wait_for_status(&self, description: &str, is_expected: impl Fn(&Value) -> bool) {
         for node in NODES {
             wait_until(description, || {
-                let status = self.read_json(node, "/v1/status");
+                let status = self.read_json((Tenant::Sponsor, node), "/v1/status");
                 is_expected(&status).then_some(()).ok_or(status)
             });
         }
@@ -149,7 +175,8 @@ impl Member {
     /// Waits until all nodes vote and agree whether the store is behind, and returns that.
     pub fn wait_for_history(&self) -> bool {
         wait_until("the comparison with the witness", || {
-            let stores = NODES.map(|node| self.read_json(node, "/v1/status")["store"].take());
+            let stores = NODES
+                .map(|node| self.read_json((Tenant::Sponsor, node), "/v1/status")["store"].take());
             let is_agreed = |history: &str| {
                 stores.iter().all(|store| {
                     store["history"] == history

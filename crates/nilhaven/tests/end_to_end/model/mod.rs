@@ -16,6 +16,7 @@ mod requests;
 mod run;
 mod state;
 mod store;
+mod tenants;
 mod write;
 
 const DEFAULT_SEEDS: &str = "1-4";

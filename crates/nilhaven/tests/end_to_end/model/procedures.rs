@@ -11,8 +11,10 @@ use serde_json::json;
 use super::comparison::{REASON_PREFIX, compare_levels};
 use super::generator::MAX_AGES_DAYS;
 use super::kinds::ProcedureKind;
+use super::requests::derive_token_secret;
 use super::run::Run;
 use super::store::Receipt;
+use super::tenants::Tenant;
 use super::write::{Content, RACE_DEVICE, Write};
 use crate::consortium::Operators;
 use crate::harness::wait_until;
@@ -34,7 +36,7 @@ impl Run {
                 backups.iter().any(|backup| backup.base_index.is_some())
             }
             ProcedureKind::RestoreFollowed => model.followed_backup.is_some(),
-            ProcedureKind::RebuildFromExport => model.export.is_some(),
+            ProcedureKind::RebuildFromExport => !model.exports.is_empty(),
             _ => true,
         }
     }
@@ -52,6 +54,7 @@ impl Run {
             ProcedureKind::Compact => _ = self.member.run_command("compact"),
             ProcedureKind::RestartMember => self.restart_member(),
             ProcedureKind::LoseSomeDisks => self.lose_some_disks(),
+            ProcedureKind::ReplaceTenant => self.replace_tenant(),
             ProcedureKind::RestoreIntoCurrentStore => self.restore_file(|_| true),
             ProcedureKind::RestoreFull => {
                 self.lose_all_disks();
@@ -82,10 +85,36 @@ impl Run {
     pub fn finish_procedure(&mut self) {
         self.member.cluster.wait_for_nodes(&NODES);
         self.wait_for_max_age();
+        self.create_tenants();
         self.compare_state();
         if let Some(monitor) = self.monitor.take() {
             monitor.check_levels(&self.model);
         }
+    }
+
+    /// Creates each tenant that the member lacks, as after a loss, and the token that has its name.
+    pub fn create_tenants(&self) {
+        for tenant in &self.generator.tenants[1..] {
+            self.member.run_command(&format!("tenant create {tenant}"));
+            let name = tenant.to_string();
+            let body = json!({"name": name, "tenant": name, "scopes": ["admin"], "token": derive_token_secret(&name)});
+            let client = (Tenant::Sponsor, NODES[0]);
+            let response =
+                (self.member).send_request(client, None, ("POST", "/v1/tokens"), &body.to_string());
+            assert!(response.status < 300, "{response:?}");
+        }
+    }
+
+    fn replace_tenant(&mut self) {
+        let generator = &mut self.generator;
+        let index = generator.rng.random_range(1..generator.tenants.len());
+        let replacement =
+            Tenant::Sponsored(generator.tenants.len() as u64 + generator.take_number());
+        let tenant = std::mem::replace(&mut generator.tenants[index], replacement);
+        generator.select_tenant();
+        self.run_recorded_command(format!("tenant delete {tenant}"));
+        self.model.stores.delete_tenant(tenant);
+        self.model.exports.remove(&tenant);
     }
 
     /// Renews expired reports during a purge. Each is either amended and stays, or is refused and purged.
@@ -109,11 +138,12 @@ impl Run {
         }
         self.run_write(Write::SaveBatch(reports));
         let (node, reason) = (self.draw_node(), self.generator.create_name(REASON_PREFIX));
+        let tenant = self.generator.tenant;
         let (member, barrier) = (&self.member, Barrier::new(writes.len()));
         let send_write = |index: usize| {
             barrier.wait();
             std::thread::sleep(RACING_AMENDMENT_INTERVAL * index as u32);
-            member.send_write(node, &writes[index], &reason)
+            member.send_write((tenant, node), &writes[index], &reason)
         };
         let receipts: Vec<_> = std::thread::scope(|scope| {
             let spawn_thread = |index| scope.spawn(move || send_write(index));
@@ -123,7 +153,7 @@ impl Run {
         self.record_step(format!("{reason}: purge and amendments -> {receipts:?}"));
         for (write, receipt) in writes.iter().zip(receipts).rev() {
             if receipt != Receipt::Conflict {
-                self.model.apply_write(write, &reason);
+                self.model.apply_write(tenant, write, &reason);
             }
         }
     }
@@ -131,7 +161,13 @@ impl Run {
     /// Amends a report so that it expires in a moment, and waits until every node says so.
     fn expire_report(&mut self) {
         let report_id = self.generator.draw_report_id(&self.model);
-        let Some(report) = self.model.store.reports.get(&report_id) else {
+        let Some(report) = self
+            .model
+            .stores
+            .get_store(self.generator.tenant)
+            .reports
+            .get(&report_id)
+        else {
             self.save_new_report();
             return self.expire_report();
         };
@@ -149,7 +185,7 @@ impl Run {
         let path = format!("/v1/reports/{report_id}");
         for node in NODES {
             wait_until("the expiry", || {
-                let report = self.member.read_json(node, &path);
+                let report = self.member.read_json((self.generator.tenant, node), &path);
                 // The maximum age can give the same state earlier.
                 let is_expired = Timestamp::now() > expires_at && report["state"] == "expired";
                 is_expired.then_some(()).ok_or(report)

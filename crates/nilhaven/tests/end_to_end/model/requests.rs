@@ -3,7 +3,7 @@
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
-use super::member::{Member, PEER_NODE};
+use super::member::{Client, Member, PEER_NODE};
 use super::store::Receipt;
 use super::write::{Content, LevelChange, Write};
 use crate::harness::{Response, wait_until};
@@ -71,7 +71,7 @@ pub fn check_receipts(write: &Write, expected: &[Receipt], actual: &[Receipt]) {
     use Receipt::{Changed, Conflict, Duplicate, DuplicateOrConflict, NotFound, Retracted};
     let is_allowed = |(expected, actual): (&Receipt, &Receipt)| match (write, expected, actual) {
         (_, Changed, Duplicate) | (_, DuplicateOrConflict, Duplicate | Conflict) => true,
-        (Write::Retract(_), NotFound, Retracted) => true,
+        (Write::Retract(_) | Write::RetractRevision(..), NotFound, Retracted) => true,
         // The response to a decision has no `outcome`.
         (Write::Decide { .. }, Duplicate, Changed) => true,
         _ => expected == actual,
@@ -83,17 +83,16 @@ pub fn check_receipts(write: &Write, expected: &[Receipt], actual: &[Receipt]) {
 }
 
 impl Member {
-    /// Sends `write` to `node` until it is acknowledged or refused.
-    pub fn send_write(&self, node: &str, write: &Write, reason: &str) -> Vec<Receipt> {
+    /// Sends `write` until it is acknowledged or refused.
+    pub fn send_write(&self, client: Client, write: &Write, reason: &str) -> Vec<Receipt> {
         let send = |method: &str, path: &str, body: Value| {
             let body = (!body.is_null()).then(|| body.to_string());
-            wait_until("a status other than 503", || {
-                let body = body.as_deref().unwrap_or_default();
-                match (self.cluster).send_with_reason(node, reason, method, path, body) {
-                    response if response.status == 503 => Err(response),
-                    response => Ok(response),
-                }
-            })
+            self.send_request(
+                client,
+                Some(reason),
+                (method, path),
+                body.as_deref().unwrap_or_default(),
+            )
         };
         let response = match write {
             Write::Save(id, content) => send("POST", "/v1/reports", encode_report(id, content)),
@@ -128,6 +127,11 @@ impl Member {
                 send("POST", "/v1/report-levels", json!({"levels": levels}))
             }
             Write::Retract(id) => send("DELETE", &format!("/v1/reports/{id}"), Value::Null),
+            Write::RetractRevision(id, revision) => send(
+                "DELETE",
+                &format!("/v1/reports/{id}?revision={revision}"),
+                Value::Null,
+            ),
             Write::Purge => {
                 let mut body = json!({"expired_before": Timestamp::now()});
                 loop {
@@ -143,7 +147,7 @@ impl Member {
                 send("POST", "/v1/disputes", body)
             }
             Write::ReceiveDispute { dispute_id, device } => {
-                self.deliver_dispute(node, dispute_id, device)
+                self.deliver_dispute(client, dispute_id, device)
             }
             Write::Decide {
                 dispute_id,
@@ -179,15 +183,15 @@ impl Member {
                 send("POST", "/v1/approvals", encode_approval(caller, expires_at))
             }
             Write::PruneAudit => {
-                let body = json!({"through": self.read_json(node, "/v1/audit?limit=1")["head"]});
+                let body = json!({"through": self.read_json(client, "/v1/audit?limit=1")["head"]});
                 send("POST", "/v1/audit-prunings", body)
             }
         };
         decode_receipts(&response)
     }
 
-    /// Opens a dispute at the peer, and waits until `node` lists it.
-    fn deliver_dispute(&self, node: &str, dispute_id: &str, device: &str) -> Response {
+    /// Opens a dispute at the peer, and waits until `client` lists it.
+    fn deliver_dispute(&self, client: Client, dispute_id: &str, device: &str) -> Response {
         let body = json!({"dispute_id": dispute_id, "identifier": encode_device(device)});
         let response = (self.cluster).send_until_available(
             PEER_NODE,
@@ -198,7 +202,7 @@ impl Member {
         assert!(response.status < 300, "{response:?}");
         let mut incoming_ids = self.incoming_ids.lock().unwrap();
         let id = wait_until("the incoming dispute", || {
-            let disputes = self.read_list(node, "/v1/incoming-disputes", "disputes");
+            let disputes = self.read_list(client, "/v1/incoming-disputes", "disputes");
             let mut ids = disputes
                 .iter()
                 .map(|dispute| dispute["id"].as_str().unwrap());

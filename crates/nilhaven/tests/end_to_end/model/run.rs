@@ -14,6 +14,7 @@ use super::monitor::RecoveryMonitor;
 use super::requests::check_receipts;
 use super::state::Model;
 use super::store::Receipt;
+use super::tenants::Tenant;
 use super::write::Write;
 use crate::harness::BackgroundProcess;
 use crate::lost_disks::NODES;
@@ -21,11 +22,14 @@ use crate::lost_disks::NODES;
 const DEFAULT_MIN_ROUND_COUNT: usize = 12;
 /// Ends a run whose `MODEL_KINDS` lacks a kind that another one needs.
 const MAX_EXTRA_ROUND_COUNT: usize = 100;
+/// The tenants besides the sponsor. The product has none yet.
+const DEFAULT_TENANT_COUNT: u64 = 0;
 const WRITES_PER_ROUND: usize = 4;
 
 /// A write that the model has applied, and that the member is yet to get.
 pub struct PlannedWrite {
     write: Write,
+    tenant: Tenant,
     node: &'static str,
     reason: String,
     expected: Vec<Receipt>,
@@ -62,12 +66,18 @@ fn list_selected_kinds<Kind: IntoEnumIterator + FromStr>() -> Vec<Kind> {
 
 impl Run {
     pub fn start(seed: u64) -> Self {
+        let tenant_count = std::env::var("MODEL_TENANTS").map_or(DEFAULT_TENANT_COUNT, |text| {
+            text.parse().expect("MODEL_TENANTS")
+        });
+        let tenants = [Tenant::Sponsor]
+            .into_iter()
+            .chain((0..tenant_count).map(Tenant::Sponsored));
         let mut run = Self {
             follower: None,
             monitor: None,
             member: Member::start(),
             model: Model::default(),
-            generator: Generator::new(seed),
+            generator: Generator::new(seed, tenants.collect()),
             write_kinds: list_selected_kinds(),
             seed,
             write_queue: Vec::new(),
@@ -75,6 +85,7 @@ impl Run {
             steps: Vec::new(),
             started_at: Instant::now(),
         };
+        run.create_tenants();
         let reports = (0..8).map(|_| run.generator.draw_new_report()).collect();
         run.run_write(Write::SaveBatch(reports));
         run
@@ -82,7 +93,9 @@ impl Run {
 
     /// Runs rounds until every kind has run, and at least `MODEL_ROUNDS` of them.
     pub fn run_rounds(&mut self) {
-        let procedure_kinds = list_selected_kinds::<ProcedureKind>();
+        let mut procedure_kinds = list_selected_kinds::<ProcedureKind>();
+        let has_tenants = self.generator.tenants.len() > 1;
+        procedure_kinds.retain(|kind| has_tenants || *kind != ProcedureKind::ReplaceTenant);
         let mut missing_procedures = procedure_kinds.clone();
         let min_round_count = std::env::var("MODEL_ROUNDS")
             .map_or(DEFAULT_MIN_ROUND_COUNT, |text| {
@@ -114,6 +127,7 @@ impl Run {
     pub fn run_writes(&mut self) {
         let mut group = Vec::<PlannedWrite>::new();
         for _ in 0..WRITES_PER_ROUND {
+            self.generator.select_tenant();
             let queue = &mut self.write_queue;
             if queue.is_empty() {
                 let repeat_kind = |kind: &WriteKind| vec![*kind; kind.get_weight()];
@@ -142,10 +156,14 @@ impl Run {
     /// Applies `write` to the model.
     pub fn plan_write(&mut self, write: Write) -> PlannedWrite {
         let (node, reason) = (self.draw_node(), self.generator.create_name(REASON_PREFIX));
-        let expected = self.model.apply_write(&write, &reason);
-        self.record_step(format!("{reason} at {node}: {write:?} -> {expected:?}"));
+        let tenant = self.generator.get_caller(&write);
+        let expected = self.model.apply_write(tenant, &write, &reason);
+        self.record_step(format!(
+            "{reason} by {tenant} at {node}: {write:?} -> {expected:?}"
+        ));
         PlannedWrite {
             write,
+            tenant,
             node,
             reason,
             expected,
@@ -157,7 +175,11 @@ impl Run {
         std::thread::scope(|scope| {
             for planned in writes {
                 scope.spawn(move || {
-                    let actual = member.send_write(planned.node, &planned.write, &planned.reason);
+                    let actual = member.send_write(
+                        (planned.tenant, planned.node),
+                        &planned.write,
+                        &planned.reason,
+                    );
                     check_receipts(&planned.write, &planned.expected, &actual);
                 });
             }
@@ -182,7 +204,7 @@ impl Run {
     pub fn compare_state(&mut self) {
         let node = self.draw_node();
         self.record_step(format!("compare at {node}"));
-        compare_all(&self.member, node, &self.model);
+        compare_all(&self.member, node, &self.generator.tenants, &self.model);
     }
 
     pub fn record_step(&mut self, description: String) {

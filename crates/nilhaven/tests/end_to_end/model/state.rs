@@ -1,13 +1,14 @@
 //! The model: the store, and what outlasts its disks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::store::{IncomingDispute, Receipt, Store};
+use super::store::{Receipt, Store};
+use super::tenants::{Stores, Tenant};
 use super::write::Write;
 
 #[derive(Clone, Debug)]
 pub struct Backup {
-    pub contents: Store,
+    pub contents: Stores,
     /// For a differential backup, the index of its base.
     pub base_index: Option<usize>,
     /// No loss has happened since the file was written or restored.
@@ -16,7 +17,7 @@ pub struct Backup {
 
 #[derive(Default)]
 pub struct Model {
-    pub store: Store,
+    pub stores: Stores,
     pub max_age_days: Option<i64>,
     /// Every token that was created, also if the store has lost it.
     pub issued_tokens: BTreeSet<String>,
@@ -27,17 +28,17 @@ pub struct Model {
     pub optional_reasons: BTreeSet<String>,
     pub backups: Vec<Backup>,
     /// The contents of the followed directory when its command last ended.
-    pub followed_backup: Option<Store>,
-    pub export: Option<Store>,
+    pub followed_backup: Option<Stores>,
+    pub exports: BTreeMap<Tenant, Store>,
 }
 
 impl Model {
-    /// Returns the expected receipt for each row of `write`, whose audit entry has `reason`.
-    pub fn apply_write(&mut self, write: &Write, reason: &str) -> Vec<Receipt> {
-        let store = &mut self.store;
+    /// Returns the expected receipt for each row of `write` by `tenant`, whose audit entry has `reason`.
+    pub fn apply_write(&mut self, tenant: Tenant, write: &Write, reason: &str) -> Vec<Receipt> {
         if !matches!(write, Write::ReceiveDispute { .. }) {
-            store.audit_reasons.insert(reason.to_owned());
+            self.stores.record_audit_entry(tenant, reason);
         }
+        let store = self.stores.get_store_mut(tenant);
         match write {
             Write::Save(report_id, content) => return vec![store.save_report(report_id, content)],
             Write::SaveBatch(reports) | Write::StageBatch(reports) => {
@@ -64,6 +65,9 @@ impl Model {
                 return (changes.iter().map(|change| store.change_level(change))).collect();
             }
             Write::Retract(report_id) => return vec![store.retract_report(report_id)],
+            Write::RetractRevision(report_id, revision) => {
+                return vec![store.retract_revision(report_id, *revision)];
+            }
             Write::Decide {
                 dispute_id,
                 decision,
@@ -74,12 +78,7 @@ impl Model {
             Write::Purge => store.purge_reports(),
             Write::OpenDispute(dispute_id) => _ = store.own_disputes.insert(dispute_id.clone()),
             Write::ReceiveDispute { dispute_id, device } => {
-                let dispute = IncomingDispute {
-                    device,
-                    decision: None,
-                    decided_report_ids: BTreeSet::new(),
-                };
-                store.incoming_disputes.insert(dispute_id.clone(), dispute);
+                (self.stores).receive_dispute(dispute_id, device, self.max_age_days);
             }
             Write::CreateToken(name) => {
                 store.token_names.insert(name.clone());
@@ -89,23 +88,20 @@ impl Model {
             Write::GrantApproval(caller) => _ = store.approved_callers.insert(caller.clone()),
             Write::WithdrawApproval(caller) => _ = store.approved_callers.remove(caller),
             Write::PruneAudit => {
-                self.pruned_reasons.append(&mut store.audit_reasons);
+                self.pruned_reasons
+                    .append(&mut self.stores.prune_audit_log());
                 self.pruned_reasons.append(&mut self.optional_reasons);
                 self.pruned_reasons.remove(reason);
-                store.audit_reasons.insert(reason.to_owned());
+                self.stores.record_audit_entry(tenant, reason);
             }
         }
         vec![Receipt::Changed]
     }
 
     /// Replaces the store with `remainder`, from which the operator will start a new history.
-    pub fn lose_store(&mut self, remainder: Store) {
-        let loss_count = self.store.loss_count + 1;
-        self.store = Store {
-            loss_count,
-            ..remainder
-        };
-        self.store.approved_callers.clear();
+    pub fn lose_store(&mut self, remainder: Stores) {
+        self.stores.lose_disks(remainder);
+        (self.stores.get_store_mut(Tenant::Sponsor).approved_callers).clear();
         self.optional_reasons.clone_from(&self.pruned_reasons);
         for backup in &mut self.backups {
             backup.is_contained = false;
@@ -113,12 +109,17 @@ impl Model {
     }
 
     /// The manual does not say whether a restore brings a pruned audit entry back.
-    pub fn restore_backup(&mut self, backup: &Store) {
-        self.store.merge_backup(backup);
+    pub fn restore_backup(&mut self, backup: &Stores) {
+        self.stores.merge_backup(backup);
         self.optional_reasons.clone_from(&self.pruned_reasons);
     }
 
+    /// Only the sponsor has approvals, and tokens besides the one with which a tenant calls.
+    pub fn get_sponsor(&self) -> &Store {
+        self.stores.get_store(Tenant::Sponsor)
+    }
+
     pub fn is_token_valid(&self, name: &str) -> bool {
-        self.store.token_names.contains(name) && !self.revoked_tokens.contains(name)
+        self.get_sponsor().token_names.contains(name) && !self.revoked_tokens.contains(name)
     }
 }

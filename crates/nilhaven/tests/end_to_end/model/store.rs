@@ -1,4 +1,4 @@
-//! The contents of a member's store, and the rules that the manual gives for them.
+//! The contents of one tenant's store, and the rules that the manual gives for them.
 //!
 //! Nothing here uses or follows the product's code. Change a rule only when its page changes.
 
@@ -150,6 +150,13 @@ impl Store {
         }
     }
 
+    pub fn retract_revision(&mut self, report_id: &str, revision: u64) -> Receipt {
+        match self.reports.get(report_id) {
+            Some(report) if report.revision != revision => Receipt::Conflict,
+            _ => self.retract_report(report_id),
+        }
+    }
+
     /// The maximum age purges nothing, and a suspension spares its report.
     pub fn purge_reports(&mut self) {
         for (report_id, report) in self.reports.clone() {
@@ -219,22 +226,30 @@ impl Store {
         devices
     }
 
-    /// Returns the level under the scorer `report_count` with its default thresholds.
-    pub fn get_level(&self, device: &str, max_age_days: Option<i64>) -> u8 {
-        let own_levels: Vec<_> = (self.list_report_ids(device).iter())
+    pub fn has_live_report(&self, device: &str, max_age_days: Option<i64>) -> bool {
+        (self.list_report_ids(device).iter()).any(|id| !self.reports[id].is_expired(max_age_days))
+    }
+
+    /// Lists the `level` of each report that counts for `device`.
+    pub fn list_own_levels(&self, device: &str, max_age_days: Option<i64>) -> Vec<Option<u8>> {
+        (self.list_report_ids(device).iter())
             .filter(|id| !self.reports[*id].is_expired(max_age_days))
             .filter(|id| !self.list_suspended_devices(id).contains(&device))
             .map(|id| self.reports[id].content.level)
-            .collect();
-        let scored_level = match own_levels.iter().filter(|level| level.is_none()).count() {
-            0 => 0,
-            1 => 1,
-            2 => 2,
-            3 | 4 => 3,
-            _ => 4,
-        };
-        own_levels.into_iter().flatten().fold(scored_level, u8::max)
+            .collect()
     }
+}
+
+/// Returns the level of reports with `own_levels`, under the scorer `report_count` with its default thresholds.
+pub fn compute_level(own_levels: impl Iterator<Item = Option<u8>> + Clone) -> u8 {
+    let scored_level = match own_levels.clone().filter(Option::is_none).count() {
+        0 => 0,
+        1 => 1,
+        2 => 2,
+        3 | 4 => 3,
+        _ => 4,
+    };
+    own_levels.flatten().fold(scored_level, u8::max)
 }
 
 /// The files of docs/import.md.

@@ -62,6 +62,7 @@ pub enum Write {
     ChangeLevel(LevelChange),
     ChangeLevels(Vec<LevelChange>),
     Retract(String),
+    RetractRevision(String, u64),
     Purge,
     /// The member disputes an identifier that nobody flags.
     OpenDispute(String),
@@ -96,6 +97,7 @@ impl Write {
             Self::Save(report_id, _)
             | Self::Amend { report_id, .. }
             | Self::ChangeLevel(LevelChange { report_id, .. })
+            | Self::RetractRevision(report_id, _)
             | Self::Retract(report_id) => Footprint::Reports(vec![report_id.clone()]),
             Self::SaveBatch(reports) | Self::StageBatch(reports) => {
                 Footprint::Reports(reports.iter().map(|(id, _)| id.clone()).collect())
@@ -115,6 +117,17 @@ impl Write {
             | Self::WithdrawApproval(name) => Footprint::Row(name.clone()),
             Self::PruneAudit => Footprint::Everything,
         }
+    }
+
+    pub fn needs_sponsor(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateToken(_)
+                | Self::RevokeToken(_)
+                | Self::GrantApproval(_)
+                | Self::WithdrawApproval(_)
+                | Self::PruneAudit
+        )
     }
 
     /// Returns whether both orders of the two writes have the same result.
