@@ -29,6 +29,8 @@ pub enum FaultKind {
     OldDisk,
     /// Returns a directory's contents to an earlier state, so that it keeps its inode.
     RolledBackDisk,
+    /// Lets a minority fall behind, kills every node, and replaces the two disks with the newest logs.
+    LoseNewestDisks,
     Pause,
     /// Separates some nodes from the others, in one direction or both.
     Partition,
@@ -45,7 +47,7 @@ pub enum FaultKind {
 }
 
 /// Each kind with its relative frequency.
-pub const FAULT_WEIGHTS: [(FaultKind, u32); 16] = {
+pub const FAULT_WEIGHTS: [(FaultKind, u32); 17] = {
     use FaultKind::*;
     [
         (Kill, 8),
@@ -54,6 +56,7 @@ pub const FAULT_WEIGHTS: [(FaultKind, u32); 16] = {
         (EmptyDisk, 4),
         (OldDisk, 6),
         (RolledBackDisk, 3),
+        (LoseNewestDisks, 8),
         (Pause, 3),
         (Partition, 8),
         (CutLinks, 3),
@@ -167,11 +170,37 @@ impl Member {
         }
     }
 
-    pub async fn start_fault(&self, kind: FaultKind) -> ActiveFault {
-        let (nodes, duration) = (
-            self.draw_nodes(),
-            draw_duration(&[30, 1_000, 5_000, 15_000]),
-        );
+    pub async fn start_fault(&self, kind: FaultKind, active: &mut Vec<ActiveFault>) {
+        if kind != FaultKind::LoseNewestDisks {
+            return active.push(self.start_fault_at(kind, self.draw_nodes()).await);
+        }
+        self.count_event(format!("{kind:?}"));
+        let mut nodes = self.draw_nodes();
+        nodes.truncate(self.group.size / 2);
+        let partition = self.start_fault_at(FaultKind::Partition, nodes).await;
+        self.run_faults_for(active, draw_duration(&[300, 2_500]), false)
+            .await;
+        let mut nodes = Vec::from_iter(0..self.group.size);
+        nodes.sort_by_key(|&node| {
+            let replica = self.find_store(node)?.inner.node.get_replica().ok()?;
+            replica.storage.log.get_last_log_id()
+        });
+        for (rank, node) in nodes.into_iter().rev().enumerate() {
+            let kind = match rank < MAX_BAD_DISK_COUNT {
+                true => draw_one(&[
+                    FaultKind::EmptyDisk,
+                    FaultKind::OldDisk,
+                    FaultKind::RolledBackDisk,
+                ]),
+                false => FaultKind::Kill,
+            };
+            active.push(self.start_fault_at(kind, vec![node]).await);
+        }
+        self.end_fault(partition);
+    }
+
+    async fn start_fault_at(&self, kind: FaultKind, nodes: Vec<usize>) -> ActiveFault {
+        let duration = draw_duration(&[30, 1_000, 5_000, 15_000]);
         tracing::info!(?kind, ?nodes, ?duration, "starting a fault");
         self.count_event(format!("{kind:?}"));
         match kind {

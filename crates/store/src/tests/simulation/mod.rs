@@ -18,7 +18,7 @@ use self::run::{Summary, run_seed};
 use crate::types::runtime::simulated::run_simulation;
 
 const SEEDS_VARIABLE: &str = "NILHAVEN_STORE_SEEDS";
-const DEFAULT_SEEDS: RangeInclusive<u64> = 1..=16;
+const DEFAULT_SEEDS: RangeInclusive<u64> = 1..=24;
 const SUMMARY_PREFIX: &str = "summary: ";
 
 fn read_number(text: &str) -> u64 {

@@ -157,7 +157,7 @@ async fn inject_faults(member: &Member) {
                     .await
             }
         }
-        active.push(member.start_fault(draw_kind(&weights)).await);
+        member.start_fault(draw_kind(&weights), &mut active).await;
     }
     heal_group(member, &mut active).await;
 }
