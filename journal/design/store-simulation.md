@@ -7,3 +7,54 @@
 | a store without I/O, around `openraft` | Not built. It is a rewrite of the crate, and `openraft` starts its own tasks anyway. |
 | one paused runtime for each node, advanced in steps | Not built. It needs no change to `spawn`, but every node pays for every step, and a test could not simply await a store. |
 | **one paused runtime, whose tasks belong to simulated processes** | Chosen. |
+
+## How it works
+
+All of it is under `cfg(test)`, so the product has no switch. That is why the group tests are now unit tests.
+
+| part | in the simulation |
+|---|---|
+| tasks | The crate and `openraft` start them through `types/runtime`. A pause stops polling a process's tasks, and a kill drops them. |
+| disk work | It runs on the simulation's thread, between two random delays, on real `fjall` databases in `/dev/shm`. |
+| the receiver of a snapshot | It blocks on a channel, so it cannot run inline. Its thread runs only while its task is polled. |
+| links | The real router, over ordered in-memory connections with the transport's idle timeout and redials. |
+| randomness | The test executable defines `getrandom`. That seeds `rand`, `openraft`, `select!` and the hash maps of `std`. Passing a generator would reach only the first two. |
+| aggregators | An implementation of `Host`: a witness, a fence, a clock with faults, and a publisher of empty shards. |
+
+**The checker** uses that every object only moves to higher versions: a report's revision, a decision, a token, an audit entry. A response must show a version that was sent, and none below an earlier acknowledgement or read.
+A lookup may lag by one lease. That needs no search over orders, and a failed write simply stays possible for ever. Every second, each replica's rows and index are compared with any other at the same log ID.
+
+## Replay
+
+Two runs of a seed are compared by a hash of the time and path of every frame, and the bytes of every request.
+
+| change | seeds with equal runs |
+|---|---|
+| first version | 0 of 4 |
+| no virtual time passes while a compaction waits for the index's thread | 2 of 4 |
+| the bytes of responses are left out | 3 of 6 |
+| the same for forwarded frames | REPLAY |
+
+Only the first change was a divergence. The others were the bytes of an index file in a snapshot, which follow a hash table seeded from addresses. I had expected `fjall`'s threads to matter; they showed in no run.
+Tokio mixes a counter of the OS process into its seeds, so each seed runs in a process of its own.
+
+## Results
+
+RESULTS
+
+## Mutations
+
+Each was switched on in the product code, and the seeds ran from 1 until one failed.
+
+MUTATIONS
+
+## What it omits
+
+- **`recovery/model` stays.** It runs 2,000 schedules in seconds, and catches mutations that survive here. It also has nodes that return to earlier machines.
+- Power loss within a database, real threads racing with a rewrite, TLS, scoring services, restores and losses beyond the fault model. Their scripted tests remain, as does the random test in real time.
+- It requires a recovery only after every fault has ended, so it cannot find a group that stays down while it has a working majority.
+- A disk with write copies counts as bad; see the second bug.
+
+## The scripted tests
+
+161 tests moved to virtual time by a change of attribute, and all passed at once. `leader_with_a_slow_disk_stays_while_most_disks_are_slow` had failed in 9 of 12 runs with stalls of 1.3 s, and in 1 of 12 with its election timers off. It now runs with the timers on.

@@ -50,7 +50,7 @@ pub(crate) struct Network {
     /// By the numbers of the listening and the dialing node.
     listeners: Mutex<BTreeMap<(u8, u8), Listener>>,
     endpoints: Mutex<BTreeMap<u8, Arc<Notify>>>,
-    /// Covers the time and the path of every frame, and its bytes unless it is a response. That may hold an index
+    /// Covers the time and the path of every frame, and the bytes of every request. A response may hold an index
     /// file, whose layout follows a hash table with a seed from memory addresses.
     traffic_hash: Mutex<blake3::Hasher>,
 }
@@ -140,11 +140,11 @@ impl SimulatedEndpoint {
             frame = hex::encode(&frame),
             "sending a frame"
         );
-        let is_response = matches!(postcard::from_bytes(&frame), Ok(Frame::Response { .. }));
+        let is_request = matches!(postcard::from_bytes(&frame), Ok(Frame::Request { .. }));
         (self.network.traffic_hash.lock())
             .update(&time_ms.to_le_bytes())
             .update(&[self.local, peer])
-            .update(if is_response { &[] } else { &frame });
+            .update(if is_request { &frame } else { &[] });
         let link = self.network.get_conditions((self.local, peer));
         let mut delay = link.delay + link.max_jitter.mul_f64(rand::random());
         if rand::random_bool(link.loss_probability) {
