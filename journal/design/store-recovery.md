@@ -44,8 +44,8 @@ gap too, but then a group of three could not elect a working leader, or renew le
 
 ## The model
 
-`crates/store/src/recovery/model` runs Raft, admission and generations on 3, 4 and 5 nodes, with the production
-decisions in `rules.rs`. A schedule has 40 faults. Raft RPCs are atomic, and snapshots are not modelled.
+`crates/store/src/replication/recovery/model` runs Raft, admission and generations on 3, 4 and 5 nodes, with the production
+decisions in `types/recovery_rules.rs`. A schedule has 40 faults. Raft RPCs are atomic, and snapshots are not modelled.
 `NILHAVEN_MODEL_SCHEDULES=1000000` found no violation. The first 100,000 of those schedules contain 3.0 million
 acknowledgements, 0.9 million generations and 1.7 million bad disks.
 
