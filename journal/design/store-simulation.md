@@ -33,7 +33,7 @@ Two runs of a seed are compared by a hash of the time and path of every frame, a
 | first version | 0 of 4 |
 | no virtual time passes while a compaction waits for the index's thread | 2 of 4 |
 | the bytes of responses are left out | 3 of 6 |
-| the same for forwarded frames | 6 of 6 |
+| the same for forwarded frames | 10 of 10 |
 
 Only the first change was a divergence. The others were the bytes of an index file in a snapshot, which follow a hash table seeded from addresses. I had expected `fjall`'s threads to matter; they showed in no run.
 Tokio mixes a counter of the OS process into its seeds, so each seed runs in a process of its own.
@@ -45,7 +45,7 @@ A seed covers about 70 s, and takes about 4 s of CPU time in the test profile, 4
 - [A lost frame stopped a catch-up for 15 minutes](../bugs/lost-frame-stalls-transfer.md). It is fixed.
 - [Two lost disks need an operator while the third node rejoins](../bugs/rejoining-node-holds-only-copies.md). It is open.
 
-The second version adds a fault that loses the disks with the newest logs. It passed the 24 seeds of CI and 150 new ones. That is too few to exclude bugs as rare as those two.
+The second version adds a fault that loses the disks with the newest logs. It passed the 24 seeds of CI and 250 new ones. That is too few to exclude bugs as rare as those two.
 
 ## Mutations
 
@@ -60,13 +60,14 @@ Each was switched on in the product code, and the seeds ran from 1 until one fai
 | a lease lasts 6 s | 10 | wrong lookup |
 | a retried audit entry is appended again, as in an [earlier bug](../bugs/audit-entries-lost-or-doubled.md) | 11 | double count |
 | a write is acknowledged at its commit | 19, in the second version | lost write |
-| a joining node keeps its applied state unchecked | 27 | the group lacks the witness |
+| a joining node keeps its applied state unchecked | 27, but none of 40 in the second version | the group lacks the witness |
 | a purge ignores the revision, as in an [earlier bug](../bugs/purge-erases-renewed-report.md) | 37 | a retraction without a cause |
-| the longest log founds a generation | none of 40 | |
+| the longest log founds a generation | none of 40, in either version | |
 | a marker is not compared with the disk | none of 40 | |
 | a purge ignores suspensions | none of 40 | |
 
-The last needs an expired report that no purge has removed before its dispute, which the clients rarely produce. The mutations of prepared generations and voter sets were not run to an end.
+In the first version, a group that lacks the witness can also be the open bug, so the rows with seeds 4 and 27 are weak evidence.
+The last row needs an expired report that no purge has removed before its dispute, which the clients rarely produce. The mutations of prepared generations and voter sets were not run to an end.
 
 ## What it omits
 
