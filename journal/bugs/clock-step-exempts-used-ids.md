@@ -13,8 +13,10 @@ That reading came after the step, so the bound was 5 s too low. The sibling had 
 
 **Fix.** A node that sees the clock step back counts all that the clock allowed before as used by an earlier process. The exemption needs every node's word, so one such witness suffices.
 
+**The first fix was incomplete.** One of 400 fresh schedules still failed: the witness had reported its range before the step, and the other node returned after it. A node now raises its reported range for as long as another has not reported.
+
 **Cost.** If a loss comes within 61 s of a step back, new IDs are refused until the clock has passed its former reading plus 61 s.
 
-**What remains.** If every node of the member starts after the step, without a current record, none is a witness. By my reading the ID can then still get a second answer, like the other [limits](../design/lost-decision-logs.md#limits) of lost logs; that was not run.
+**What remains.** If every node of the member starts after the step, without a current record, none is a witness. A witness also comes too late if it hears the other node's report before it reads the lower clock. By my reading the ID can then still get a second answer, like the other [limits](../design/lost-decision-logs.md#limits) of lost logs; neither case was run.
 
-**Test.** `node_that_loses_its_record_while_the_clocks_step_back_exempts_no_id_that_it_had_used`.
+**Tests.** `node_that_loses_its_record_while_the_clocks_step_back_exempts_no_id_that_it_had_used`, `node_that_returns_empty_after_a_loss_and_a_later_step_back_exempts_no_id_that_it_had_used`.

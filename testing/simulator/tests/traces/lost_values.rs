@@ -537,3 +537,22 @@ fn node_that_loses_its_record_while_the_clocks_step_back_exempts_no_id_that_it_h
         decide_request(&mut cluster, QUERIER);
     }
 }
+
+#[test]
+fn node_that_returns_empty_after_a_loss_and_a_later_step_back_exempts_no_id_that_it_had_used() {
+    let mut cluster = start_system(1);
+    let request = Request::new(QUERIER.0, cluster.get_unix_ms() + MAX_FUTURE_MS - 1000, 0);
+    get_sums(run_request(&mut cluster, request));
+    let gateway = cluster.list_member_nodes(QUERIER)[0];
+    cluster.crash_node_unchecked(gateway, Replaced);
+    restart_together(&mut cluster, &A[..3], Replaced);
+    cluster.run_for(4 * SECOND);
+
+    set_clocks(&mut cluster, -20_000);
+    cluster.start_node(gateway);
+    assert_no_second_value(&mut cluster, request, 45 * SECOND);
+    cluster.run_for(EXPIRY_TIME);
+    let expired = Outcome::Rejected(Rejection::Expired);
+    assert_eq!(run_request(&mut cluster, request), expired);
+    decide_request(&mut cluster, QUERIER);
+}

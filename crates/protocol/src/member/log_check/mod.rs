@@ -409,6 +409,14 @@ impl LogCheck {
     ) -> Vec<(u8, bool)> {
         self.read_at = now;
         self.used.observe_clock(unix_ms, now);
+        // A node that has yet to report its unused timestamps may do so by a clock that has stepped back.
+        for log in self.committees.values_mut() {
+            if log.unused_timestamps.len() < self.node_count
+                && let Some(unused) = log.unused_timestamps.get_mut(&self.node)
+            {
+                unused.start = unused.start.max(self.used.get_earlier_end_ms(unused.end));
+            }
+        }
         if self.own_ids.observe_clock(unix_ms, retention_ms, now) {
             self.siblings_due_at = now + SIBLING_TIMEOUT;
             self.has_urgent_change = true;
