@@ -89,7 +89,7 @@ An independent reviewer, a model, found no sequence that opens an ID twice or re
   Six mutations of it are each detected.
 - `simulate --homes`: no violation in 100,000 register schedules, with 75,612 handed-over values. 5,000 system schedules had no violation of safety, and two [refusals of 31 s](../bugs/clocks-ahead-during-restart.md) that the hash has too.
 - 600 disaster schedules gave three second answers, from a [bug](../bugs/clock-step-exempts-used-ids.md) that needs no homes and is fixed, and one refusal of 90 s, against the 75 s that they allow (seed 1329).
-  It followed clocks that were a day ahead and IDs with a lead of 59 s, and ended by itself. It looks like the same known refusal, but that seed passes with the hash. 400 further schedules showed a gap in the fix, which is closed too.
+  It followed clocks that were a day ahead and IDs with a lead of 59 s, and ended by itself. It looks like the same known refusal, but that seed passes with the hash. 400 further schedules showed a gap in the fix, which is closed too, and 300 more had no violation.
 - A cluster of release 0.7.0 with two committees answered 60 IDs. After a restart with this build and a new report, all 60 retries got their first answers.
 - The random procedures, which add a committee, passed the promise check with seed 1. Their few members are all spread over both committees.
 - Not simulated: joins and removals, since the simulator's versions have fixed members. A property test drafts chains with both, and compares the owners in all pairs of versions.
