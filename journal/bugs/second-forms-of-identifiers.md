@@ -11,7 +11,13 @@
 The rules for Caixa, LEIs, lower-case masks and ambiguous model codes were [undone](upgrade-unflags-saved-identifiers.md), and those parts were open in 0.7.0.
 
 Normalization version 4 then converted the LEI's check digits, and Caixa's forms with an operation or product code, by the existing migration of aliases. The list of Caixa's codes is from memory and was not checked against its documents; an unlisted one stays another identifier.
-It costs each store of 0.6.0 or 0.7.0 one scan at the upgrade, during which its member does not count. A dispute is stored under its token, so an open one about a converted form no longer suspends the report, and must be decided before the upgrade.
+It costs each store of 0.6.0 or 0.7.0 one scan at the upgrade, during which its member does not count.
+
+**Disputes.** A dispute is stored under its token, so the conversion at first ended its suspension. The independent tester of files, a model, reproduced that with a cluster of 0.7.0: a suspended LEI and a suspended account at Caixa were `clear` before the upgrade and `suspicious` after it, their disputes listed no report, and a suspended email address stayed `clear`.
+The log entry that retokenizes a report now also merges its disputes with the new token. A merge moves a dispute only if one of its reports has the new token instead of the old one, so an older backup cannot move it back.
+A new operation would have changed the log's format, and followed backups would have needed their own rule. Upholding, deleting and merging the dispute again would have put a false `uphold` in the write copies.
+
+**Still open.** `restore` and `import --rebuild` convert the identifiers in the client, so an empty store never sees the old token and cannot move a dispute of 0.7.0. Nor can it move one that arrives after the upgrade. Evaluating the former spellings of each converted identifier would give that token.
 
 **Rejected.** Converting Caixa's forms: one without its operation code cannot be converted. Rejecting every CPF that is also a mobile number as a Pix key: that is about 7% of all CPFs.
 

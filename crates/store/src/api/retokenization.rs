@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use crate::api::store::Store;
 use crate::replication::network::messages::Request;
 use crate::state::applied::State;
+use crate::state::disputes::rows::DisputeChange;
 use crate::state::operations::Operation;
 use crate::state::schema::NORMALIZATION_KEY;
 use crate::types::error::{StoreError, Unavailability};
@@ -56,12 +57,19 @@ impl Store {
     }
 
     /// On the leader, durably gives saved reports the identifiers and tokens of `reports`, matched
-    /// by ID. A retracted or unknown ID is skipped. Repeating the call is safe.
+    /// by ID. Their disputes follow. A retracted or unknown ID is skipped. Repeating the call is safe.
     pub async fn retokenize_reports(&self, reports: &[StoredReport]) -> Result<(), StoreError> {
         (reports.iter().enumerate())
             .try_for_each(|(position, report)| report.validate(position))?;
         for chunk in reports.chunks(REPORTS_PER_ENTRY) {
-            let operations = chunk.iter().cloned().map(Operation::Retokenize).collect();
+            let migrated = chunk.to_vec();
+            let read_disputes = move |state: &State| state.read_moved_disputes(&migrated);
+            let disputes = self.read_records(read_disputes).await?;
+            let mut operations = Vec::from_iter(chunk.iter().cloned().map(Operation::Retokenize));
+            // In the same log entry, since the reports then no longer have the disputes' tokens.
+            if !disputes.is_empty() {
+                operations.push(Operation::Dispute(Box::new(DisputeChange::Merge(disputes))));
+            }
             self.write_without_gate(operations).await?;
         }
         Ok(())

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use nilhaven_api::Decision;
 use nilhaven_crypto::sealing::SealingKey;
 use nilhaven_disputes::{NoticeId, Offer};
+use nilhaven_identifier::{IdentifierType, Rules};
 use nilhaven_manifest::MemberId;
 use nilhaven_store::{
-    AcknowledgedBallots, DisputeOutcome, DisputedReports, Receipt, Store, StoreError,
+    AcknowledgedBallots, DisputeOutcome, DisputedReports, Receipt, Store, StoreError, StoredReport,
 };
 
 use super::harness::*;
@@ -190,4 +191,69 @@ async fn dispute_from_before_a_loss_awaits_its_reports_although_the_time_lags() 
     let id = save_receipt(store, 0, false).await;
     let (notices, _) = store.list_redelivered_notices(None).await.unwrap();
     assert!(notices.iter().map(|notice| notice.compute_id()).eq([id]));
+}
+
+/// Returns a report on one LEI as normalization version 3 saved it, with token 1, and as version 4 does, with token 2.
+fn create_lei_reports(report_id: &str) -> [StoredReport; 2] {
+    let former = Rules::Version1.normalize(IdentifierType::Lei, "506700GE1G2932005400", None);
+    let former = former.unwrap();
+    let current = former.resolve_alias().unwrap();
+    [(former, 1), (current, 2)].map(|(identifier, token_number)| {
+        let mut report = create_report(report_id, &[token_number]);
+        report.content.identifiers = vec![identifier];
+        report
+    })
+}
+
+/// Saves the reports `a` and `b` with token 1, and returns a dispute that suspends both.
+async fn suspend_former_token(store: &Store) -> NoticeId {
+    let reports = ["a", "b"].map(|report_id| create_lei_reports(report_id)[0].clone());
+    save_with_retries(store, reports.into()).await;
+    let id = receive_dispute(store, 1).await;
+    while store.resolve_disputes().await.unwrap() {}
+    store.decide_dispute(id, Decision::Suspend).await.unwrap();
+    id
+}
+
+#[apply(simulated_test)]
+async fn disputes_and_suspensions_follow_a_retokenization() {
+    let group = start_group().await;
+    let store = group.get_store(0);
+    let suspending_id = suspend_former_token(store).await;
+    let undecided_id = receive_dispute(store, 1).await;
+    while store.resolve_disputes().await.unwrap() {}
+    let (former_page, _) = store.back_up_disputes(Vec::new()).await.unwrap().unwrap();
+    for report_id in ["a", "b", "b"] {
+        let migrated = &create_lei_reports(report_id)[1..];
+        store.retokenize_reports(migrated).await.unwrap();
+        assert_eq!(look_up(store, 2), Some(None));
+    }
+    // An earlier backup does not move the disputes back.
+    store.restore_disputes(&former_page).await.unwrap();
+    while store.resolve_disputes().await.unwrap() {}
+    assert_eq!([look_up(store, 1), look_up(store, 2)], [Some(None); 2]);
+    for id in [suspending_id, undecided_id] {
+        let reports = read_listed_reports(store, id).await.unwrap();
+        assert_eq!(reports.report_ids, ["a", "b"]);
+        assert_eq!(reports.suspended_count, 2);
+    }
+    (store.decide_dispute(suspending_id, Decision::Uphold).await).unwrap();
+    assert!(look_up(store, 2).unwrap().is_some());
+    (store.decide_dispute(undecided_id, Decision::Retract).await).unwrap();
+    assert_eq!(store.get_status().live_report_count, 0);
+    assert_eq!([look_up(store, 1), look_up(store, 2)], [Some(None); 2]);
+}
+
+#[apply(simulated_test)]
+#[should_panic(expected = "the restored report flags")]
+async fn known_issue_backup_from_before_a_retokenization_loses_its_suspension() {
+    let (source, restored) = (start_group().await, start_group().await);
+    let (source, store) = (source.get_store(0), restored.get_store(0));
+    suspend_former_token(source).await;
+    let (page, _) = source.back_up_disputes(Vec::new()).await.unwrap().unwrap();
+    // `restore` sends the current form of each identifier.
+    save_with_retries(store, create_lei_reports("a")[1..].to_vec()).await;
+    store.restore_disputes(&page).await.unwrap();
+    while store.resolve_disputes().await.unwrap() {}
+    assert_eq!(look_up(store, 2), Some(None), "the restored report flags");
 }

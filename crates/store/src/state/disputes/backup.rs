@@ -275,6 +275,7 @@ impl Transaction<'_> {
         self.merge_receipt(part.receipt.as_ref())?;
         let (id, restored) = (part.dispute.compute_id(), &part.dispute);
         let mut dispute = self.load_matched_dispute(restored, false)?;
+        self.move_dispute(&mut dispute, part)?;
         dispute.is_reviewed |= restored.is_reviewed;
         if restored.receipt.received_at_ms < dispute.receipt.received_at_ms {
             dispute.receipt = restored.receipt.clone();

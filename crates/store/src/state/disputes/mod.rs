@@ -4,5 +4,6 @@ pub(crate) mod backup;
 pub(crate) mod comparison;
 pub(crate) mod decisions;
 pub(crate) mod links;
+mod retokenization;
 pub(crate) mod rows;
 pub(crate) mod version_4;

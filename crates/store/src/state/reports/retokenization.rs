@@ -17,6 +17,21 @@ use crate::types::report::{ReportState, StoredReport};
 /// The stored time of a retokenization until a log entry has had a time.
 pub(crate) const UNKNOWN_TIME_MS: i64 = 0;
 
+/// Returns each token of `migrated` that replaces one of `saved`, and the replaced token.
+pub(crate) fn list_token_replacements(
+    saved: &StoredReport,
+    migrated: &StoredReport,
+) -> Vec<(Token, Token)> {
+    let find_replacement = |(identifier, former_token): (&NormalizedIdentifier, &Token)| {
+        let current = identifier.resolve_alias()?;
+        let identifiers = &migrated.content.identifiers;
+        let index = identifiers.iter().position(|other| *other == current)?;
+        Some((*migrated.tokens.get(index)?, *former_token))
+    };
+    let pairs = saved.content.identifiers.iter().zip(&saved.tokens);
+    pairs.filter_map(find_replacement).collect()
+}
+
 impl Transaction<'_> {
     /// Returns false if the report is unknown, retracted or amended.
     pub(crate) fn retokenize_report(&mut self, migrated: &StoredReport) -> io::Result<bool> {
@@ -97,14 +112,7 @@ impl Transaction<'_> {
 
     /// A scoring service may know a report's case only by the tokens that `migrated` replaces.
     fn record_former_tokens(&mut self, saved: &StoredReport, migrated: &StoredReport) {
-        let find_replacement = |(identifier, former_token): (&NormalizedIdentifier, &Token)| {
-            let current = identifier.resolve_alias()?;
-            let identifiers = &migrated.content.identifiers;
-            let index = identifiers.iter().position(|other| *other == current)?;
-            Some((*migrated.tokens.get(index)?, *former_token))
-        };
-        let pairs = saved.content.identifiers.iter().zip(&saved.tokens);
-        let replacements = Vec::from_iter(pairs.filter_map(find_replacement));
+        let replacements = list_token_replacements(saved, migrated);
         if !replacements.is_empty()
             && (self.progress.scorer.as_ref()).is_none_or(ScorerSettings::uses_service)
         {
