@@ -38,6 +38,10 @@ pub enum ImportError {
     BinaryInput,
     #[error("the input is a JSON array; convert it to JSON Lines, for example with jq -c '.[]'")]
     JsonArray,
+    #[error(
+        "the input is indented JSON; convert it to one object per line, for example with jq -c '.', or jq -c '.data[]' for the array under a key"
+    )]
+    IndentedJson,
     #[error("the input is a backup; load it with `nilhaven restore`")]
     InputIsBackup,
     #[error("the file has no header and no rows; check --header-line, --delimiter and --format")]
@@ -58,6 +62,10 @@ pub enum ImportError {
         "line {line} has only words, and may be the header of the rows below it; pass --header-line {line} and --column FIELD=NAME to read only those, or --device-pattern if it is data"
     )]
     UnknownHeader { line: u64 },
+    #[error(
+        "line {line} may be the title of another section, such as one of cleared cases; split the file there, or delete that line if the rows below it are reports too"
+    )]
+    SectionTitle { line: u64 },
     #[error("{0}")]
     InvalidMapping(String),
     #[error("the row on line {line} exceeds {max_bytes} bytes; check it for an unclosed quote")]

@@ -193,6 +193,15 @@ impl Survey {
             _ if is_import && self.has_group_title && field.has_identifier_part() => {
                 "the row above the header may say whose it is"
             }
+            _ if is_import
+                && self.has_subheader
+                && (field.has_identifier_part() || field == Field::Amount) =>
+            {
+                "the row below the header may say whose it is, or its unit"
+            }
+            Field::Amount if is_import && column.title.contains(['¢', '%']) => {
+                "its name has another unit"
+            }
             Field::Type if !self.has_row_field(Field::Value) => "it has no value column beside it",
             Field::PixKeyType
                 if !self.has_row_field(Field::Identifier(Pix))

@@ -223,7 +223,7 @@ impl FromStr for ColumnMapping {
 pub(super) fn parse_field(name: &str) -> Result<Option<Field>, String> {
     let entries = || FIELD_NAMES.iter().chain(&MAPPED_FIELD_NAMES);
     match entries().find(|(known, _)| is_same_name(known, name)) {
-        None if name != "ignore" => {
+        None if !name.eq_ignore_ascii_case("ignore") => {
             let names = Vec::from_iter(entries().map(|(name, _)| *name));
             Err(format!(
                 "unknown field {name:?}; expected ignore, {}",

@@ -18,6 +18,7 @@ use super::{
     identifiers::RowIdentifiers,
     neighbors::NEIGHBOR_CAUSE,
     report_id::{check_report_id, is_marker, may_be_marker},
+    row_filter::Selection,
 };
 
 /// The markers of a missing value in columns of free text, where `unknown` may be a label.
@@ -25,6 +26,8 @@ const NULL_MARKERS: [&str; 9] = ["", "-", "null", "\\N", "n/a", "#n/a", "na", "n
 pub(crate) const OMITTED_ID_CAUSE: &str = "the row lacks the report_id that other rows have";
 pub(super) const REBUILD_ADVICE: &str = "to keep this exported report as it is, pass --rebuild";
 const RETRACTION_ADVICE: &str = "retract that report only if it exists, no other row has its values, and the corrected row has been saved as a new report; retract nothing for a deleted row";
+pub(super) const ENCODING_ADVICE: &str =
+    "the file is not UTF-8, so pass its --encoding, such as windows-1252";
 pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
 /// A mapped, non-empty value.
@@ -46,8 +49,7 @@ pub(super) struct RowValues {
     /// The elements of a JSON row's `identifiers`.
     pub nested: Vec<RowValues>,
     pub is_amount_json_number: bool,
-    /// Whether the mapping's filter skips the row.
-    pub is_filtered: bool,
+    pub selection: Selection,
     /// Whether the row is from an export, so that its ID, identifiers and currency
     /// mean what they mean to the API, even if they look missing or damaged.
     pub is_exact: bool,
@@ -105,7 +107,19 @@ impl RowValues {
         self.get_value(field)
             .map(parse)
             .transpose()
-            .map_err(|cause| format!("{field}: {cause}"))
+            .map_err(|cause| self.describe_invalid_value(field, &cause))
+    }
+
+    /// Adds the option or the mapping with which a value in another system's spelling can be read.
+    fn describe_invalid_value(&self, field: Field, cause: &dyn std::fmt::Display) -> String {
+        let text = self.get_value(field).unwrap_or_default();
+        match field {
+            _ if text.contains(char::REPLACEMENT_CHARACTER) && field != Field::ReportId => {
+                format!("{field}: {cause}; {ENCODING_ADVICE}")
+            }
+            Field::Type => format!("{field}: {cause}; a mapping's values can replace other names"),
+            _ => format!("{field}: {cause}"),
+        }
     }
 
     /// Returns the report of the row on `line`. It has no identifier only under `skip_invalid`.
@@ -379,6 +393,9 @@ impl RowValues {
             .or(options.currency.as_deref()))
         .ok_or("currency: the value is missing; add the column or pass --currency")?
         .to_ascii_uppercase();
+        if currency.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(r#"currency: expected a three-letter ISO 4217 code; replace numeric codes in a mapping, as in values = { 840 = "USD" }"#.to_owned());
+        }
         let separator = match self.is_amount_json_number {
             true => Some(DecimalSeparator::Point),
             false => options.decimal_separator,

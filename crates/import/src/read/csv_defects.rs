@@ -131,7 +131,10 @@ impl CsvLayout {
             .any(|(index, _)| index >= column_count)
             || is_longer && cells.len() > self.row_cell_count
         {
-            return describe_count("check for an unquoted delimiter");
+            return describe_count(match cells.len() <= self.header_cell_count {
+                true => "check for an unquoted delimiter, or name the header's last column",
+                false => "check for an unquoted delimiter",
+            });
         }
         let has_name_as_device = (self.list_devices(record)).any(|(index, device)| {
             cells[index].starts_with(' ') && !device.contains(char::is_numeric)

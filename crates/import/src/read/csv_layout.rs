@@ -312,7 +312,7 @@ impl CsvLayout {
         let list_cells = |column: &str| {
             Vec::from_iter((self.rule_indexes.get(column)).map(|&index| record.get_text(index)))
         };
-        values.is_filtered = self.options.keeps_row(list_cells) == Ok(false);
+        values.apply_filters(&self.options, list_cells);
         values.cells.reserve(self.fields.iter().flatten().count());
         for (index, field) in self.fields.iter().enumerate() {
             if let Some(field) = field.filter(is_needed) {
@@ -449,6 +449,21 @@ impl CsvLayout {
         record.cells.len() == self.header.len()
             && self.has_case_field()
             && (self.has_valid_type(record) || self.has_valid_date(record))
+    }
+
+    /// Returns whether `record`, the first below the header, has only words where reports have identifiers or amounts.
+    pub fn is_subheader(&self, record: &Record) -> bool {
+        let has_label = |(index, cell): (usize, &String)| {
+            let field = self.fields.get(index).copied().flatten();
+            field.is_some_and(|field| field.has_identifier() || field == Field::Amount)
+                && !is_missing_value(cell.trim())
+        };
+        self.header.len() > 1
+            && record.list_filled_cells().any(has_label)
+            && !record.cells.iter().any(|cell| has_data_character(cell))
+            && self.list_devices(record).next().is_none()
+            && !(self.is_annotation(record) || self.is_header(record))
+            && !(self.has_valid_type(record) || self.has_valid_category(record))
     }
 
     pub fn has_valid_type(&self, record: &Record) -> bool {

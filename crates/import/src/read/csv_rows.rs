@@ -15,7 +15,9 @@ use super::{
     harmless_columns::Content,
     json_rows::parse_json_row,
     rejected_rows::{is_rejection_file, strip_rejection},
-    survey::{HeaderPosition, SharedSurvey},
+    row_filter::Selection,
+    sections::SectionCheck,
+    survey::{HeaderPosition, Purpose, SharedSurvey},
 };
 use crate::{ImportError, rejections::has_rejection_header};
 
@@ -45,6 +47,8 @@ pub(super) struct CsvRows {
     next_record: Option<DataRecord>,
     /// The line of the previous record, if that may be a header without a known name.
     possible_header_line: Option<u64>,
+    /// Only the first pass of an import has one.
+    section_check: Option<SectionCheck>,
 }
 
 impl CsvRows {
@@ -86,8 +90,14 @@ impl CsvRows {
                 titles.take_while(|record| record.line < line),
             );
         }
-        // A derived ID depends on every field.
-        let is_needed = match layout.fields.contains(&Some(Field::ReportId)) {
+        let is_import = survey.lock().purpose == Some(Purpose::Import) && !has_rejections;
+        let mut rows = (samples.iter()).filter(|record| record.list_filled_cells().count() > 0);
+        survey.lock().has_subheader = is_import
+            && line > 0
+            && rows.next().is_some_and(|row| layout.is_subheader(row))
+            && rows.any(|row| layout.has_report(row));
+        // A derived ID depends on every field, and a filter on the identifiers.
+        let is_needed = match layout.has_field(Field::ReportId) && options.rules.is_empty() {
             true => is_needed,
             false => |_: &Field| true,
         };
@@ -103,11 +113,15 @@ impl CsvRows {
             sampled_report_id: String::new(),
             next_record: None,
             possible_header_line: None,
+            section_check: is_import.then(SectionCheck::default),
         })
     }
 
     fn read_data_record(&mut self) -> Result<Option<DataRecord>, ImportError> {
         while let Some(mut record) = self.records.read_record()? {
+            if let Some(check) = &mut self.section_check {
+                check.add_record(&record, &self.layout, self.header_line)?;
+            }
             if record.line == self.header_line || record.list_filled_cells().next().is_none() {
                 continue;
             }
@@ -238,14 +252,7 @@ impl Iterator for CsvRows {
     type Item = Result<Row, ImportError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        loop {
-            match self.read_row() {
-                Ok(Some(row)) if row.values.is_filtered => {
-                    self.survey.lock().skipped.filtered_rows += 1
-                }
-                result => return result.transpose(),
-            }
-        }
+        self.read_row().transpose()
     }
 }
 
@@ -267,16 +274,23 @@ fn add_columns(
     let titles = Vec::from_iter(titles);
     let has_repeated_name =
         (1..layout.names.len()).any(|index| layout.names[..index].contains(&layout.names[index]));
-    survey.has_group_title = titles.last().is_some_and(|title| {
+    let last_title = (titles.iter()).rfind(|title| title.list_filled_cells().next().is_some());
+    survey.has_group_title = last_title.is_some_and(|title| {
         let is_aligned = title.cells.len() > 2 && title.cells.len() + 1 >= layout.header.len()
+            // `Device,All` is a parameter of the report.
+            || title.cells.len() == layout.header.len() && Field::from_name(title.get_text(0)).is_none()
             || has_repeated_name;
-        layout.options.header_line.is_none()
-            && title.line + 1 == line
-            && is_aligned
+        let indexes = Vec::from_iter(title.list_filled_cells().map(|(index, _)| index));
+        // A merged cell is saved as its text and then empty cells.
+        let has_merged_cells = indexes.windows(2).any(|pair| pair[0] + 1 < pair[1]);
+        let has_only_names = title.line + 1 == line
             && !title.starts_with_label()
+            && indexes.last() > Some(&0)
+            && title.cells.iter().all(|cell| is_name(cell));
+        layout.options.header_line.is_none()
+            && is_aligned
             && !title.starts_with_comment()
-            && title.list_filled_cells().any(|(index, _)| index > 0)
-            && title.cells.iter().all(|cell| is_name(cell))
+            && (has_only_names || has_merged_cells && !title.has_plain_data())
     });
     survey.has_zone_title = titles
         .iter()
@@ -317,7 +331,9 @@ fn add_columns(
 
 fn add_defect(values: &mut RowValues, defect: Defect) {
     // The filter's cell may be another column's.
-    values.is_filtered &= matches!(defect, Defect::Text(_));
+    if !matches!(defect, Defect::Text(_)) {
+        values.selection = Selection::Kept;
+    }
     values.is_damaged = matches!(defect, Defect::Damage(_));
     let (Defect::Damage(cause) | Defect::Text(cause) | Defect::Annotation(cause)) = defect;
     values.defect = Some(cause);

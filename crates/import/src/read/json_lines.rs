@@ -50,11 +50,7 @@ impl Chunk {
             .bytes
             .split(|&byte| byte == b'\n')
             .zip(self.first_line..);
-        let is_kept = |row: &Row| {
-            survey.lock().skipped.filtered_rows += u64::from(row.values.is_filtered);
-            !row.values.is_filtered
-        };
-        let rows = lines.filter_map(parse_line).filter(is_kept).map(Ok);
+        let rows = lines.filter_map(parse_line).map(Ok);
         (rows.chain(self.error.map(Err)).collect(), survey)
     }
 }

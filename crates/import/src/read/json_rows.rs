@@ -1,6 +1,6 @@
 //! JSON Lines input: report bodies of the HTTP API, or flat objects with the keys of a CSV header.
 
-use std::{borrow::Cow, fmt, sync::LazyLock};
+use std::{borrow::Cow, fmt, ops::Range, sync::LazyLock};
 
 use regex::Regex;
 use serde::{
@@ -69,16 +69,19 @@ pub(super) fn parse_json_row(
         options,
         survey: &mut survey.lock(),
         is_exact: is_utf8 && is_exported_line(text),
-        leaves: match options.rules.is_empty() {
+        leaves: match (options.rules.iter()).all(|rule| rule.joined_columns.is_empty()) {
             true => Vec::new(),
             false => list_values(text),
         },
     };
+    let filters = (options.rules.iter()).filter(|rule| rule.kept_values.is_some());
+    let filter_paths = Vec::from_iter(filters.map(|rule| &*rule.column));
+    let filter_leaves = match filter_paths.is_empty() {
+        true => Vec::new(),
+        false => list_padded_values(text, &filter_paths),
+    };
     let mut values = mapper.map_object(&object, false);
-    match options.keeps_row(|name| select_values(&mapper.leaves, name)) {
-        Ok(is_kept) => values.is_filtered = !is_kept,
-        Err(cause) => values.defect = Some(cause),
-    }
+    values.apply_filters(options, |name| select_values(&filter_leaves, name));
     values.defect =
         (values.defect.take()).or_else(|| check_nested_defaults(&values, options).err());
     values
@@ -204,7 +207,7 @@ struct ObjectMapper<'a> {
     options: &'a ReadOptions,
     survey: &'a mut Survey,
     is_exact: bool,
-    /// The path and the text of each value of the line, if the options have rules.
+    /// The path and the text of each value of the line, if the mapping joins columns.
     leaves: Vec<(String, String)>,
 }
 
@@ -431,11 +434,13 @@ impl ObjectMapper<'_> {
     }
 }
 
-/// Appends the scalars in `value`, each with the path of its keys.
+/// Appends the scalars in `value`, each with the path of its keys. An element of an array gets an
+/// empty value at each of `padded_paths` that only other elements have.
 fn list_leaves<'a>(
     name: String,
     value: &'a RawValue,
     depth: usize,
+    padded_paths: &[&str],
     leaves: &mut Vec<(String, &'a RawValue)>,
 ) {
     let text = value.get();
@@ -444,12 +449,31 @@ fn list_leaves<'a>(
             for (key, value) in
                 serde_json::from_str(text).map_or(Vec::new(), |Object(entries)| entries)
             {
-                list_leaves(format!("{name}.{key}"), value, depth - 1, leaves);
+                list_leaves(
+                    format!("{name}.{key}"),
+                    value,
+                    depth - 1,
+                    padded_paths,
+                    leaves,
+                );
             }
         }
         b'[' if depth > 0 => {
+            let mut ranges = Vec::new();
             for value in serde_json::from_str::<Vec<&RawValue>>(text).unwrap_or_default() {
-                list_leaves(name.clone(), value, depth - 1, leaves);
+                let start = leaves.len();
+                list_leaves(name.clone(), value, depth - 1, padded_paths, leaves);
+                ranges.push(start..leaves.len());
+            }
+            for &path in padded_paths {
+                let has_path = |range: &&Range<usize>| {
+                    leaves[range.start..range.end]
+                        .iter()
+                        .any(|(own, _)| is_same_name(own, path))
+                };
+                if (1..ranges.len()).contains(&ranges.iter().filter(has_path).count()) {
+                    leaves.push((path.to_owned(), RawValue::NULL));
+                }
             }
         }
         _ => leaves.push((name, value)),
@@ -468,9 +492,13 @@ fn format_value(value: &RawValue) -> Cow<'_, str> {
 
 /// Returns the path and the text of each value in the JSON object `text`.
 pub(crate) fn list_values(text: &str) -> Vec<(String, String)> {
+    list_padded_values(text, &[])
+}
+
+fn list_padded_values(text: &str, padded_paths: &[&str]) -> Vec<(String, String)> {
     let mut leaves = Vec::new();
     for (key, value) in serde_json::from_str(text).map_or(Vec::new(), |Object(entries)| entries) {
-        list_leaves(key, value, MAX_NESTING_DEPTH, &mut leaves);
+        list_leaves(key, value, MAX_NESTING_DEPTH, padded_paths, &mut leaves);
     }
     Vec::from_iter(
         (leaves.into_iter()).map(|(name, value)| (name, format_value(value).into_owned())),

@@ -8,8 +8,10 @@ use toml::Value;
 use super::{
     ColumnMapping, Field, ReadOptions,
     columns::{is_same_name, parse_field},
+    convert::{ENCODING_ADVICE, RowValues},
     date::parse_time_zone,
     options::parse_delimiter,
+    row_filter::Selection,
 };
 use crate::ImportError;
 
@@ -101,8 +103,13 @@ impl ColumnRule {
 impl ReadOptions {
     /// Adds the mapping file `path`. A setting or a column that the options already have stays.
     pub fn load_mapping(&mut self, path: &Path) -> Result<(), ImportError> {
-        let text = fs::read_to_string(path).map_err(ImportError::for_file(path))?;
-        self.apply_mapping(&text).map_err(|cause| {
+        let bytes = fs::read(path).map_err(ImportError::for_file(path))?;
+        // A byte-order mark selects UTF-16, which Windows PowerShell writes.
+        let result = match encoding_rs::UTF_8.decode(&bytes) {
+            (text, _, false) => self.apply_mapping(&text),
+            _ => Err("the file is not UTF-8; save it in that encoding".to_owned()),
+        };
+        result.map_err(|cause| {
             ImportError::InvalidMapping(format!("mapping {}: {cause}", path.display()))
         })
     }
@@ -216,25 +223,40 @@ impl ReadOptions {
             rule.column.trim() == name || is_same_name(&rule.column, name) && !has_exact()
         })
     }
+}
 
-    /// Returns whether every filter keeps a row. `list_cells` returns the row's values in a column.
-    pub(super) fn keeps_row<'a>(
-        &self,
+impl RowValues {
+    /// Sets `selection`, or `defect` if a filter cannot decide. `list_cells` returns the row's values in a column.
+    pub fn apply_filters<'a>(
+        &mut self,
+        options: &ReadOptions,
         list_cells: impl Fn(&str) -> Vec<&'a str>,
-    ) -> Result<bool, String> {
-        for rule in self.rules.iter().filter(|rule| rule.kept_values.is_some()) {
+    ) {
+        for rule in options
+            .rules
+            .iter()
+            .filter(|rule| rule.kept_values.is_some())
+        {
             let cells = list_cells(&rule.column);
+            let cells = if cells.is_empty() { &[""] } else { &cells[..] };
             let kept_count = cells.iter().filter(|text| rule.keeps_value(text)).count();
-            if kept_count == 0 && !(cells.is_empty() && rule.keeps_value("")) {
-                return Ok(false);
-            }
-            if kept_count < cells.len() {
-                return Err(format!(
-                    "keep: {:?} has several values in this row, and only some are listed; list the others too, or split the row",
-                    rule.column
-                ));
-            }
+            let advice = if kept_count == cells.len() {
+                continue;
+            } else if cells
+                .iter()
+                .any(|text| text.contains(char::REPLACEMENT_CHARACTER))
+            {
+                format!("has an unreadable character; {ENCODING_ADVICE}")
+            } else if kept_count > 0 {
+                r#"has several values in this row, and only some are listed; to choose among the objects of an array, map it like { field = "identifier_role", values = { Payee = "suspect", Payer = "victim" } }, or else split the row"#.to_owned()
+            } else if cells.iter().all(|text| text.is_empty()) {
+                self.selection = Selection::Unspecified;
+                continue;
+            } else {
+                self.selection = Selection::Omitted;
+                return;
+            };
+            self.defect = Some(format!("keep: {:?} {advice}", rule.column));
         }
-        Ok(true)
     }
 }

@@ -17,9 +17,10 @@ use regex::Regex;
 use super::{
     Field, ReadOptions,
     columns::parse_field,
+    convert::ENCODING_ADVICE,
     device_format::{DATE, compile_pattern},
     mapping::UNDECIDED,
-    survey::{Column, MAX_VALUES, Purpose, Survey},
+    survey::{Column, HeaderPosition, MAX_VALUES, Purpose, Survey, is_local_time},
 };
 
 const MAX_NAMED_COLUMNS: usize = 40;
@@ -56,6 +57,7 @@ static NAME_HINTS: LazyLock<Vec<(Regex, &str)>> = LazyLock::new(|| {
         (r"time.?zone|\btz\b", "time_zone"),
         (r"dial|calling|(phone|isd).?(prefix|code)", "calling_code"),
         (r"country.?(code|iso)", "country"),
+        (r"\bvpa\b|\bupi$", "upi"),
         (r"\broll.?(n|$)", "roll_number"),
         (r"sort.?code", "sort_code"),
         (r"routing|\baba\b", "routing_number"),
@@ -100,7 +102,11 @@ fn suggest_type(column: &Column) -> Option<IdentifierType> {
     use IdentifierType::*;
     let types = [Iban, Email, Ip, Phone, Cpf, Cnpj, Card, Lei, UkAccount];
     types.into_iter().find(|own_type| {
-        let is_valid = |text: &&String| normalize(*own_type, text, None).is_ok();
+        // Any number of 14 digits is valid as a UK account.
+        let is_valid = |text: &&String| {
+            normalize(*own_type, text, None).is_ok()
+                && (*own_type != UkAccount || text.contains([' ', '-']))
+        };
         2 * column.values.iter().filter(is_valid).count() > column.values.len()
             || column.unexpected_value.iter().any(|text| is_valid(&text))
     })
@@ -117,6 +123,9 @@ fn suggest_entry(column: &Column, purpose: Option<Purpose>) -> Option<String> {
         !column.values.is_empty() && column.values.iter().all(|text| DATE.is_match(text));
     let field = (parse_field(&column.title).ok().flatten())
         .filter(|field| !matches!(field, Field::Type | Field::Value))
+        // Pix keys have the values of several types.
+        .or((name.split(' ').any(|word| word == "pix"))
+            .then_some(Field::Identifier(IdentifierType::Pix)))
         .or_else(|| suggest_type(column).map(Field::Identifier))
         .or_else(|| {
             let (_, entry) = NAME_HINTS
@@ -128,6 +137,14 @@ fn suggest_entry(column: &Column, purpose: Option<Purpose>) -> Option<String> {
     match field {
         Some(field) if purpose == Some(Purpose::Screening) && !field.spells_identifier() => {
             Some(quote_text("ignore"))
+        }
+        Some(Field::Country)
+            if column
+                .values
+                .iter()
+                .any(|text| text.ends_with(char::is_numeric)) =>
+        {
+            Some(quote_text("calling_code"))
         }
         Some(Field::Amount) if has_whole_numbers(column) => {
             Some(r#""amount", or "amount_minor" if these are cents"#.to_owned())
@@ -144,6 +161,9 @@ fn suggest_entry(column: &Column, purpose: Option<Purpose>) -> Option<String> {
             Some(format!("\"{field}\" if it is the suspect's"))
         }
         Some(field) => Some(quote_text(&field.to_string())),
+        None if name.ends_with("role") && purpose == Some(Purpose::Import) => {
+            Some(r#"{ field = "identifier_role", values = {...} }"#.to_owned())
+        }
         None => STATUS_NAME
             .is_match(&name)
             .then(|| "{ keep = [...] }".to_owned()),
@@ -257,9 +277,18 @@ impl MappingDraft {
             }
         }
         let zoned_column = survey.columns.iter().find(|column| column.lacks_offset);
+        // Another system's times are often local, and a name such as `Hora (Brasília)` may say so.
+        let has_local_times = columns().any(|(column, cause)| {
+            cause.is_some()
+                && column
+                    .values
+                    .iter()
+                    .any(|text| text.contains(':') && is_local_time(text))
+        });
+        let needs_zone = zoned_column.is_some() || has_local_times && options.time_zone.is_none();
         Self {
             description: describe_stop(survey, names, zoned_column),
-            text: format_settings(survey, zoned_column) + "\n[columns]\n" + &entries,
+            text: format_settings(survey, needs_zone) + "\n[columns]\n" + &entries,
             columns: columns()
                 .filter_map(|(column, cause)| cause.map(|_| column.name.clone()))
                 .collect(),
@@ -372,6 +401,22 @@ fn describe_stop(survey: &Survey, mut names: Vec<String>, zoned_column: Option<&
         };
         parts.push(format!("{subject} need a decision: {}", names.join(", ")));
     }
+    let is_undecoded = |column: &Column| {
+        (column.values.iter().chain([&column.title]))
+            .any(|text| text.contains(char::REPLACEMENT_CHARACTER))
+    };
+    if survey.columns.iter().any(is_undecoded) {
+        parts.push(ENCODING_ADVICE.to_owned());
+    }
+    if let (
+        Some(HeaderPosition {
+            line: line @ 1.., ..
+        }),
+        [Column { field: None, .. }],
+    ) = (survey.header, &survey.columns[..])
+    {
+        parts.push(format!("if line {line} is data and no header, set has_header = false in the mapping, and rename the column to \"#1\""));
+    }
     parts.extend(zoned_column.map(|column| format!(
         "the file names a time zone, and the column {:?} has times without an offset: pass --time-zone, or set time_zone in the mapping; earlier releases assumed UTC",
         column.name
@@ -379,7 +424,7 @@ fn describe_stop(survey: &Survey, mut names: Vec<String>, zoned_column: Option<&
     parts.join("; ")
 }
 
-fn format_settings(survey: &Survey, zoned_column: Option<&Column>) -> String {
+fn format_settings(survey: &Survey, needs_zone: bool) -> String {
     let mut text = INSTRUCTIONS.to_owned();
     let is_import = survey.purpose == Some(Purpose::Import);
     if is_import {
@@ -408,11 +453,11 @@ fn format_settings(survey: &Survey, zoned_column: Option<&Column>) -> String {
         };
         let _ = writeln!(text, "# delimiter = {delimiter}");
     }
-    text += match (is_import, zoned_column) {
-        (true, Some(_)) => {
-            "time_zone = \"?\"  # The file names one. Write it like \"Asia/Tokyo\" or \"+09:00\".\n"
+    text += match (is_import, needs_zone) {
+        (true, true) => {
+            "time_zone = \"?\"  # Of times without an offset, such as \"UTC\", \"Asia/Tokyo\" or \"+09:00\".\n"
         }
-        (true, None) => {
+        (true, false) => {
             "# time_zone = \"UTC\"  # Of times without an offset, such as \"Asia/Tokyo\" or \"+09:00\".\n"
         }
         (false, _) => {

@@ -27,6 +27,8 @@ mod numbered_header;
 mod options;
 mod rejected_rows;
 mod report_id;
+mod row_filter;
+mod sections;
 mod split_reports;
 mod survey;
 mod unmapped_reading;
@@ -67,6 +69,7 @@ use self::{
     derived_ids::DerivedIds,
     json_lines::JsonRows,
     neighbors::NeighborSurvey,
+    row_filter::FilteredRows,
     split_reports::SplitReports,
     survey::{Purpose, SharedSurvey, Survey},
 };
@@ -277,6 +280,10 @@ impl ReportReader {
                 Box::new(JsonRows::new(input, options.clone(), survey.clone())),
             ),
         };
+        let rows = match options.rules.is_empty() {
+            true => rows,
+            false => Box::new(FilteredRows::new(rows, survey.clone())),
+        };
         Ok(Self {
             rows: rows.peekable(),
             input: input_file.clone(),
@@ -385,6 +392,9 @@ fn select_format(path: &Path, prefix: &[u8], options: &ReadOptions) -> Result<Fo
     }
     if matches!(content, [b'[', rest @ ..] if rest.trim_ascii_start().starts_with(b"{")) {
         return Err(ImportError::JsonArray);
+    }
+    if first_line.trim_ascii_end() == b"{" {
+        return Err(ImportError::IndentedJson);
     }
     let by_content = if content[0] == b'{' {
         Format::JsonLines

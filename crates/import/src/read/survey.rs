@@ -94,12 +94,7 @@ impl Column {
             self.unexpected_value.get_or_insert_with(|| text.to_owned());
         }
         if self.needs_offset && !self.lacks_offset {
-            let parse_time = |zone| {
-                [DateOrder::DayMonthYear, DateOrder::MonthDayYear]
-                    .into_iter()
-                    .find_map(|order| parse_timestamp(text, Some(order), &zone).ok())
-            };
-            self.lacks_offset = parse_time(TimeZone::UTC) != parse_time(TimeZone::fixed(offset(1)));
+            self.lacks_offset = is_local_time(text);
         }
         if self.values.len() < MAX_VALUES && !text.is_empty() {
             self.value_count += 1;
@@ -116,6 +111,16 @@ impl Column {
             self.values.push(text.to_owned());
         }
     }
+}
+
+/// Returns whether `text` is a date or a time whose reading depends on the time zone.
+pub(super) fn is_local_time(text: &str) -> bool {
+    let parse_time = |zone| {
+        [DateOrder::DayMonthYear, DateOrder::MonthDayYear]
+            .into_iter()
+            .find_map(|order| parse_timestamp(text, Some(order), &zone).ok())
+    };
+    parse_time(TimeZone::UTC) != parse_time(TimeZone::fixed(offset(1)))
 }
 
 /// The header of a CSV file.
@@ -137,6 +142,8 @@ pub(super) struct Survey {
     pub has_zone_title: bool,
     /// Whether the row above the header may name groups of its columns.
     pub has_group_title: bool,
+    /// Whether the row below the header has only words, which may name its columns' parties or units.
+    pub has_subheader: bool,
     pub columns: Vec<Column>,
     /// The index in `columns` of each JSON path.
     indexes: HashMap<String, usize>,
@@ -217,7 +224,6 @@ impl Survey {
 
     /// Adds the survey of later JSON lines.
     pub fn add_json_survey(&mut self, later: Self) {
-        self.skipped.filtered_rows += later.skipped.filtered_rows;
         for other in later.columns {
             let Some(&index) = self.indexes.get(&other.name) else {
                 self.insert_column(other);

@@ -3,12 +3,13 @@
 mod ignored_columns;
 mod mapping_files;
 mod mappings;
+mod report_structure;
 mod roles;
 
 use std::fs;
 
 use nilhaven_api::Category;
-use nilhaven_import::{ImportError, ReadOptions, ReportReader};
+use nilhaven_import::{ColumnMapping, ImportError, ReadOptions, ReportReader};
 
 /// Part of the message with which a command stops at a column.
 const UNDECIDED: &str = "need a decision";
@@ -31,7 +32,7 @@ fn open_reader(
     ReportReader::open(file.path(), options)
 }
 
-/// Opens `content` with each column ignored at which the import would stop.
+/// Opens `content` with each undocumented column ignored at which the import would stop.
 fn open_ignoring_columns(
     content: impl AsRef<[u8]>,
     mut options: ReadOptions,
@@ -39,6 +40,10 @@ fn open_ignoring_columns(
     match open_reader(&content, options.clone()) {
         Err(ImportError::UndecidedColumns(draft)) => {
             let names = draft.list_undecided_columns().iter();
+            for name in names.clone() {
+                let is_field = format!("{name}=").parse::<ColumnMapping>().is_ok();
+                assert!(!is_field, "the documented column {name:?} is undecided");
+            }
             (options.columns).extend(names.map(|name| format!("ignore={name}").parse().unwrap()));
             open_reader(content, options)
         }

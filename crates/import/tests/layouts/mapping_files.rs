@@ -39,7 +39,7 @@ fn read_mapped(content: &str, entries: &str) -> Vec<Result<ValidReport, String>>
 
 /// `expected` has each report's first identifier, or the start of its cause.
 #[track_caller]
-fn assert_mapped(content: &str, entries: &str, expected: &[&str]) {
+pub fn assert_mapped(content: &str, entries: &str, expected: &[&str]) {
     let results = read_mapped(content, entries);
     assert_eq!(results.len(), expected.len(), "{content}");
     for (result, expected) in results.iter().zip(expected) {
