@@ -16,8 +16,6 @@ Forwarding has no such loop: a forwarding node's window needs its uplink node's 
 **Fix.** A reply margin needs a measured queue, or the first 0.6 s of a surge on links that leave 50 ms. A window that timeouts have started ends if verdicts stay slow for 0.6 s without a measured delay.
 Any window ends with an outage of over a second.
 
-[A new controller](../design/admission-by-measured-wait.md) has since replaced these rules.
-
 | attempt, in the simulator | result |
 |---|---|
 | only the rule for slow verdicts | `stragglers` still had refusals 3 s after the pause: some verdicts are timely, and the window grows by 2% an update. |

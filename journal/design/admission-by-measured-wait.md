@@ -1,15 +1,18 @@
 # Admission by measured wait
 
+**Not in use,** because [a limit can outlast its cause](#why-it-is-not-in-use). `../patches/admission-by-measured-wait.patch` has the controller with its tests and manual pages, and so does commit 935c09e4.
+
 ## The problem
 
-The [window](admission-by-queue-and-harm.md) used timeouts and slow verdicts as signs of a queue. It therefore [locked members out](../bugs/admission-locks-member-out.md) whose verdicts were slow without one,
+The [window](admission-by-queue-and-harm.md) uses timeouts and slow verdicts as signs of a queue. It therefore [locked members out](../bugs/admission-locks-member-out.md) whose verdicts were slow without one,
 refused queries during outages and after a change of route, and missed a loss of the acceptors' capacity. It had 56 constants before that repair.
 
 **Rule: only a measured wait starts, lowers or prolongs a limit or a reply margin.** The rates that a gateway admits and serves only size a limit, or make it start or end sooner.
 
 ## The controller
 
-[The manual](../../docs/protocol.md#admission) has the thresholds. The limit is a *share* times e^((target - wait) / 90 ms), and the share integrates that correction within 0.4 s.
+The wait is the least of the last 50 ms, at the gateway's thread, in OPRF requests or in accepts. A limit starts if it exceeds 25 ms for 0.3 s and grows, rises past 30 ms in a surge, or exceeds 65 ms. The target is 10 to 18 ms.
+The limit is a *share* times e^((target - wait) / 90 ms), and the share integrates that correction within 0.4 s.
 In logarithms, a queue's response does not depend on the capacity or on the number of gateways, so one pair of gains fits all. The share starts at 85% of the highest recent served rate.
 
 It has 40 constants, those of background queries included, so the aim of about 17 is missed. Seven of them tell a queue from a route or a burst of frames.
@@ -60,8 +63,27 @@ One run of `--example admission LOAD --first-seed 2000` after the constants were
 | the same gateway at 12,000/s: verdicts/s | 6 | **11,300** | 10,200 |
 | `overload-four-cores` at 22,000/s: verdicts/s; late | 3 | **6,700**; 7.5% | 3,000; 8.6% |
 
-The new controller was chosen for the first rows and for its rule. **It is worse on a few shared cores, at one saturated gateway, and just past the capacity.** A step misses its target of .999 with either.
-The window is in commit 7d66b30e.
+The new controller wins the first rows. **It is worse on a few shared cores, at one saturated gateway, and just past the capacity.** A step misses its target of .999 with either.
+
+## Why it is not in use
+
+An independent reviewer, a model, ported the controller to Python and found a new lock-out. Starting a limit needs a rising wait above 25 ms, but keeping one needs only the target. The target rises as the share falls,
+so the share settles where it equals a wait that no load causes, and that wait never joins the baseline.
+
+| after a short overload or stall | refused for good |
+|---|---|
+| 90% of the capacity, and a constant 11 ms | 9%, and 36% after 14 s |
+| 10% of the capacity, and a constant 13 ms | 49% |
+| saturated cores and a constant 9 to 14 ms, which the limit sees 1.5 times and the baseline once | 57 to 95% |
+| saturated cores and a random wait of 0 to 30 ms | 86% |
+
+The test of a route that grows during an overload passed only because its low rate ended the limit. The proposed fix ends a limit that does not help: the rate has halved, or refusals have lasted 2 s, while the wait stayed under 25 ms and did not fall.
+It must not end the limit of a real overload, whose wait is constant too. The reviewer also noted these:
+
+- Healthy coordinators report nothing, so one aggregator with slow links to all peers could limit all of a gateway's queries, those for other committees too.
+- Overloaded disks and members are never limited, since their waits do not count.
+- Five unit tests and two traces started a window by timeouts, and the patch gives them real queues instead. The test of a burst thus lost the case in which its queue remains.
+- The metric `nilhaven_query_window` becomes `nilhaven_query_rate_limit`, and `max_standing_delay_ms` covers one round trip. Both need an upgrade step.
 
 ## Open
 
@@ -70,5 +92,4 @@ The window is in commit 7d66b30e.
 - An overload that begins at once leaves hardly any verdict for half a second, and some runs with retries stay under 90% of the best rate.
 - A few shared cores oscillate at twice their capacity, since they go from no wait to no verdict within a few percent of the rate. The window grew more slowly there; a lower probe gain on saturated cores is untried.
 - A gateway holds its own thread's wait at the target, which leaves about a tenth of that thread unused. A higher target for that wait is untried.
-- A machine whose least waits stay above the target without being constant could keep a limit that an overload has started. No run showed that, and none looked for it.
 - Shares are equal by gateway, and converge within seconds. Nothing was tuned on real processes.

@@ -1,7 +1,5 @@
 # Admission by queue delay and slow queries
 
-[A later controller](admission-by-measured-wait.md) has replaced this one.
-
 ## The problem
 
 The [first window](admission-window.md) had two opposite faults. On noisy machines with half of their cores idle, it refused 8 to 13% of 17,000 queries/s.

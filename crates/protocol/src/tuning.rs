@@ -16,7 +16,7 @@ pub struct Tuning {
     /// cube of the members. Slots save an eighth of the CPU time, but add 5 to 15 ms and make more
     /// verdicts incomplete while cores are idle (journal/design/rotation.md).
     pub min_rotation_rate: u32,
-    /// The standing wait of a round trip above which, if it keeps growing, gateways refuse part of their queries as `overloaded`.
+    /// The standing delay of a query's seven hops above which, if queries time out, gateways refuse part of their queries as `overloaded`.
     pub max_standing_delay_ms: u32,
     /// The queries per second below which a member node passes its queries to its member's uplink node.
     pub max_forwarding_rate: u32,

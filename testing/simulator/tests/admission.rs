@@ -1,56 +1,30 @@
-//! Loads without a standing queue, which must not be refused.
+//! Loads that resemble an overload although no queue stands, and must not be refused.
 
-use nilhaven_protocol::time::SECOND;
-use nilhaven_simulator::{Load, Summary, list_named_loads, run_seeds};
+use nilhaven_protocol::time::{MILLISECOND, Micros};
+use nilhaven_simulator::{Summary, list_named_loads, run_seeds};
 
-fn get_load(name: &str) -> Load {
-    let mut loads = list_named_loads(4.0).into_iter();
-    loads.find(|load| load.0 == name).unwrap().1
-}
-
+/// Checks that the load `name` has no refusal as overloaded from `delay` into its measured interval.
 #[track_caller]
-fn check_no_refusal(name: &str) -> Summary {
-    let load = get_load(name);
-    let summary = Summary::new(&load, &run_seeds(&load, 0..3).unwrap());
-    let fraction = summary.refusal_fractions.get("Overloaded");
-    assert_eq!(fraction, None, "load {name}");
-    summary
+fn check_refusals_end(name: &str, delay: Micros) -> Summary {
+    let mut loads = list_named_loads(4.0).into_iter();
+    let load = loads.find(|load| load.0 == name).unwrap().1;
+    let results = run_seeds(&load, 0..3).unwrap();
+    for (seed, result) in results.iter().enumerate() {
+        let queries = result.get_queries_after(delay).iter();
+        let refusal_count = queries.filter(|query| query.is_overloaded()).count();
+        assert_eq!(refusal_count, 0, "load {name}, seed {seed}");
+    }
+    Summary::new(&load, &results)
 }
 
 #[test]
 fn a_step_on_long_links_causes_no_refusal() {
-    let summary = check_no_refusal("slow-by-design");
+    let summary = check_refusals_end("slow-by-design", 0);
     assert!(summary.verdict_fraction > 0.99, "{summary}");
 }
 
+/// The pause ends at 1.9 s.
 #[test]
-fn a_pause_of_the_aggregators_during_a_step_causes_no_refusal() {
-    check_no_refusal("stragglers");
-}
-
-#[test]
-fn longer_links_cause_no_refusal() {
-    check_no_refusal("longer-links");
-}
-
-/// The target is none. Runs have up to 0.001.
-#[test]
-fn a_route_that_grows_by_40_ms_causes_few_refusals() {
-    let load = get_load("longer-route");
-    let summary = Summary::new(&load, &run_seeds(&load, 0..3).unwrap());
-    let fraction = summary.refusal_fractions.get("Overloaded");
-    assert!(
-        fraction.is_none_or(|&fraction| fraction < 0.005),
-        "{summary}"
-    );
-}
-
-/// The target is none. Runs have up to 0.002.
-#[test]
-fn few_queries_are_refused_a_second_after_an_overload() {
-    for result in run_seeds(&get_load("recovery"), 0..2).unwrap() {
-        let queries = result.get_queries_after(SECOND);
-        let refusal_count = queries.iter().filter(|query| query.is_overloaded()).count();
-        assert!(refusal_count < queries.len() / 100, "{refusal_count}");
-    }
+fn slow_members_do_not_prolong_the_refusals_of_a_pause() {
+    check_refusals_end("stragglers", 2_900 * MILLISECOND);
 }

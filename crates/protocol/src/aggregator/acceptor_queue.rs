@@ -30,8 +30,6 @@ pub struct AcceptorOutput<S> {
     acceptor: Option<Box<Acceptor<S>>>,
     outbox: Outbox,
     pages: io::Result<Vec<PendingPage>>,
-    /// How long the job's oldest message has waited for it to start.
-    wait: Micros,
 }
 
 struct QueuedMessage {
@@ -67,8 +65,6 @@ pub(super) struct AcceptorQueue<S> {
     state: AcceptorState,
     unread_page_count: usize,
     next_job_at: Micros,
-    /// See [`Heartbeat::acceptor_wait`](crate::message::Heartbeat::acceptor_wait).
-    pub wait: Micros,
     /// When the oldest message of the running job arrived, if the job votes.
     job_queued_at: Option<Micros>,
     /// The same for each finished job whose last write is not yet synced, with that write.
@@ -91,7 +87,6 @@ impl<S> Default for AcceptorQueue<S> {
             state: AcceptorState::default(),
             unread_page_count: 0,
             next_job_at: 0,
-            wait: 0,
             job_queued_at: None,
             unsynced_jobs: VecDeque::new(),
         }
@@ -158,7 +153,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                 let sequence = acceptor.get_last_sequence();
                 self.unsynced_jobs
                     .extend(self.job_queued_at.take().map(|time| (sequence, time)));
-                (self.acceptor, self.wait) = (Some(acceptor), output.wait);
+                self.acceptor = Some(acceptor);
             }
             None => self.unread_page_count -= 1,
         }
@@ -183,7 +178,6 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                         acceptor: None,
                         outbox,
                         pages,
-                        wait: 0,
                     })
                 }),
             });
@@ -289,8 +283,6 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
             is_bulk: false,
             run: Box::new(move |now| {
                 let mut outbox = Outbox::default();
-                let wait =
-                    (messages.first()).map_or(0, |queued| now.saturating_sub(queued.queued_at));
                 let run_acceptor = || {
                     let mut pages = Vec::new();
                     for QueuedMessage {
@@ -308,7 +300,6 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                     acceptor: Some(acceptor),
                     outbox,
                     pages,
-                    wait,
                 })
             }),
         })

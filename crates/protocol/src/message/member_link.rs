@@ -112,8 +112,6 @@ pub enum AggregatorMessage {
         /// The peer's aggregator number.
         coordinator: u8,
     },
-    /// How long the sender's accepts wait in queues. Sent after submissions, and only while they have recently waited.
-    AcceptWait(Micros),
 }
 
 /// The part of a [`Status`] that changes within milliseconds. OPRF replies and batches carry it, so that gateways
@@ -414,7 +412,6 @@ impl AggregatorMessage {
             | Self::NoVote(_)
             | Self::MembersTime(_)
             | Self::MajorityTime(_)
-            | Self::AcceptWait(_)
             | Self::OpeningMargin(_) => Ok(()),
         }
     }

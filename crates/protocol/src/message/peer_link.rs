@@ -150,8 +150,6 @@ pub struct Heartbeat {
     pub stalled_members: Vec<MemberId>,
     /// The member nodes whose answers to the sender are overdue.
     pub overdue_nodes: Vec<(MemberId, u8)>,
-    /// How long the messages of the last job of the sender's acceptor have waited for it to start. Syncs do not count.
-    pub acceptor_wait: Micros,
     /// How long hops 3 to 6 take through the sender, with its queues. `None` if it should get no queries.
     pub decision_time: Option<u32>,
     /// See [`super::Status::schedule`].

@@ -34,8 +34,6 @@ pub enum SiblingMessage {
     Logs(Vec<SiblingLog>),
     /// How many milliseconds the sender's query IDs may be ahead of the committee's clock. Sent only above 500.
     Lead(u64),
-    /// The wait that the sender measures at the aggregators. Sent only while it limits its queries.
-    StandingWait(Micros),
 }
 
 /// What decides whether a member node serves its siblings' queries.

@@ -330,7 +330,6 @@ fn list_sibling_messages() -> Vec<SiblingMessage> {
             unused_timestamps: [(2, 10..13)].into(),
         }]),
         SiblingMessage::Lead(2_000),
-        SiblingMessage::StandingWait(12_000),
     ];
     messages.extend(outcomes.map(|outcome| SiblingMessage::Outcome(7, outcome)));
     messages
@@ -408,7 +407,6 @@ fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
     let heartbeat = Heartbeat {
         stalled_members: vec![MemberId(3), MemberId(300)],
         overdue_nodes: vec![(MemberId(4), 2)],
-        acceptor_wait: 300,
         decision_time: Some(60_000),
         schedule: None,
         now: NOW,
@@ -571,7 +569,6 @@ pub fn list_messages() -> Vec<Message> {
         AggregatorMessage::MajorityTime(1_800_000_000_002).into(),
         MemberMessage::OpeningMargin(Some(18_000)).into(),
         AggregatorMessage::OpeningMargin(Some(17_000)).into(),
-        AggregatorMessage::AcceptWait(9_000).into(),
     ]);
     messages.extend(manifest_messages.map(Message::from));
     messages

@@ -154,11 +154,6 @@ impl Cluster {
         self.get_machine(node).disk.sync_delay = delay;
     }
 
-    /// Makes every step of `node` report that its inputs have waited `wait`. A CPU model would overwrite that.
-    pub fn set_input_wait(&mut self, node: NodeId, wait: Micros) {
-        self.get_machine(node).thread.waits.input = wait;
-    }
-
     /// Stops or resumes the timers of the proposer of `node`.
     pub fn set_timer_stalled(&mut self, node: NodeId, is_stalled: bool) {
         if let Some(process) = self.get_register_process(node) {

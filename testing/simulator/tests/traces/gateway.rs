@@ -46,15 +46,15 @@ fn wait_for_answer(cluster: &mut Cluster) -> (Outcome, Micros) {
     (answer.outcome, answer.sent_at - started_at)
 }
 
-/// Sends 1,000 queries/s to each of `nodes` for a second, and saturates the thread of [`UPLINK`] after half of it.
-/// Returns the outcomes of those that [`FORWARDER`] gets in the next 200 ms.
-fn overload_uplink(nodes: &[u8]) -> Vec<Outcome> {
+/// Makes every query of [`UPLINK`] time out, and sends 1,000 queries/s to each of `nodes` for a second.
+/// Returns the outcomes of those that [`FORWARDER`] gets in the next `sample_ms`.
+fn overload_uplink(nodes: &[u8], sample_ms: u64) -> Vec<Outcome> {
     let mut cluster = start_system(1);
+    cluster.hold_frames(|frame| {
+        frame.sender == UPLINK && matches!(frame.message, Message::Member(MemberMessage::Submit(_)))
+    });
     let mut requests = Vec::new();
-    for time_ms in 0..1_200 {
-        if time_ms == 500 {
-            cluster.set_input_wait(UPLINK, 20 * MILLISECOND);
-        }
+    for time_ms in 0..1_000 + sample_ms {
         for &node in if time_ms < 1_000 { nodes } else { &[0, 1] } {
             let request = create_request(&cluster, node.into());
             cluster.submit_request(request, node);
@@ -73,17 +73,19 @@ fn overload_uplink(nodes: &[u8]) -> Vec<Outcome> {
 
 #[test]
 fn an_uplink_node_that_its_own_clients_overload_returns_the_queries_of_its_siblings() {
-    let outcomes = overload_uplink(&[0]);
+    let outcomes = overload_uplink(&[0], 10);
     let is_verdict = |outcome: &&Outcome| matches!(outcome, Outcome::Verdict { .. });
+    // The admission window may admit one, which then times out.
     assert!(
-        outcomes.iter().filter(is_verdict).count() >= 180,
+        outcomes.iter().filter(is_verdict).count() >= 9,
         "{outcomes:?}"
     );
 }
 
 #[test]
-fn siblings_do_not_bypass_the_rate_limit_in_an_overload_that_they_share() {
-    let outcomes = overload_uplink(&[0, 1]);
+fn siblings_do_not_bypass_the_admission_window_in_an_overload_that_they_share() {
+    // The window frees in a burst once in each deadline, so a shorter sample depends on its phase.
+    let outcomes = overload_uplink(&[0, 1], 200);
     let is_shed = |outcome: &&Outcome| **outcome == Outcome::Rejected(Rejection::Overloaded);
     assert!(
         outcomes.iter().filter(is_shed).count() >= 100,

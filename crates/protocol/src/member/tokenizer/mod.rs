@@ -330,7 +330,13 @@ impl Tokenizer {
                 Progress::MustRestart => self.restart_request(request_id, context),
                 Progress::Finished(result) => {
                     if request.purpose.is_query() {
-                        request.report_wait(result.is_ok(), context, now);
+                        let earliest_end =
+                            request.started_at + context.pacing.path.quorum_round_trip;
+                        (context.congestion)
+                            .observe_evaluation(now.saturating_sub(earliest_end), now);
+                        if result.is_ok() {
+                            context.congestion.observe_tokens();
+                        }
                     }
                     self.finish_request(request_id, &result);
                 }

@@ -68,8 +68,6 @@ pub(super) struct Request {
     pub purpose: Purpose,
     /// Since when its first caller has waited.
     pub started_at: Micros,
-    /// The longest round trip to the servers that have evaluated it.
-    round_trip: Option<Micros>,
     /// The roster whose key shares evaluate the request, and whose public keys are in `pool`.
     roster: u32,
     pool: Arc<BlindPool>,
@@ -91,7 +89,6 @@ impl Request {
             request_id,
             purpose,
             started_at,
-            round_trip: None,
             roster,
             pool: Arc::clone(pool),
             identifiers: Vec::new(),
@@ -201,18 +198,6 @@ impl Request {
         Progress::WaitUntil(Micros::MAX)
     }
 
-    /// Tells admission how long the finished request has taken beyond its round trip.
-    pub fn report_wait(&self, has_tokens: bool, context: &mut Context, now: Micros) {
-        let round_trip = (self.round_trip).unwrap_or(context.pacing.path.quorum_round_trip);
-        let wait = now.saturating_sub(self.started_at + round_trip);
-        if has_tokens {
-            context.congestion.observe_evaluation(wait);
-        } else {
-            let are_servers_heard = context.hears_oprf_quorum();
-            (context.congestion).observe_failed_evaluation(wait, are_servers_heard);
-        }
-    }
-
     fn start_blinding(&mut self, context: &mut Context, now: Micros) {
         let mut rng = StdRng::from_rng(&mut context.rng);
         let pool = Arc::clone(&self.pool);
@@ -229,8 +214,6 @@ impl Request {
         context: &mut Context,
         now: Micros,
     ) {
-        let links = (partials.iter()).filter_map(|partial| context.links.get(partial.0));
-        self.round_trip = links.map(|link| link.round_trip).max();
         let pool = Arc::clone(&self.pool);
         self.start_job(JobKind::Finalize, context, now, move |inputs| {
             let evaluations = Vec::from_iter(

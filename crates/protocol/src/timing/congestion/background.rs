@@ -5,7 +5,7 @@ use crate::time::{Micros, convert_to_seconds};
 /// The identifiers per second to which the rate returns while the queries do not use it up. It is admitted before any
 /// feedback, so it must be a small part of any capacity.
 pub(super) const INITIAL_RATE: f64 = 1_000.0;
-/// The least rate without a limit on live queries. Its queries measure whether the queue has drained.
+/// The least rate without a window. Its queries measure whether the queue has drained.
 const MIN_RATE: f64 = 100.0;
 /// How much the rate grows in a second. A queue shows after about 0.2 s, so the rate overshoots by a fifth of this.
 const GROWTH_PER_S: f64 = 2_000.0;
