@@ -60,6 +60,20 @@ admission windows lasted for seconds. Seeds 30 to 34 of 2 s at scale 2, after 2 
 Only the first change is beyond the noise. The second closes the last way from a queue to an extra batch, apart from takeovers. The third cut the transfers from 1.4% to 0.8% of the queries.
 The first costs a lone query up to a few slots, which was not measured.
 
+The final code on seeds 40 to 43, at scale 3:
+
+| variant | verdicts | worst seed | complete | frames and kB a query |
+|---|---|---|---|---|
+| **default** | .9966 | .992 | .79 | 24, 54 |
+| slots of 11 ms (`batch_interval_ms = 6`) | .9993 | .9991 | .82 | 26, 54 |
+| stall reports as soon as a hedge | .9946 | .986 | .78 | 24, 59 |
+| hedges at the quantile of 1 in 20 | .9939 | .989 | .79 | 25, 63 |
+
+**The gain in verdicts of shorter slots did not recur:** seeds 44 to 47 gave .9976 with them and .9978 without. They were .80 complete against .73. They are not the default, because the real network threads are already three quarters busy.
+
+Other loads did not change beyond the noise, on six seeds: `quiet` and `noisy` lost no query before or after, and `wide` had .9937 and .9954 verdicts.
+`noisy-400-members` lost none on three seeds, and was .81 complete with either code. Its recall fell from .998 to .995.
+
 ## Separate machines
 
 One committee at 5,000/s on quiet hosts, with 0 to 8% stolen. The variants took turns within one run, for four periods each, and for three while one aggregator's process was stopped for 40% of the time.
@@ -79,9 +93,11 @@ A cell has the verdicts, the complete ones and the median in ms. The slots' owne
 - **Every aggregator keeps one slot, and gateways skip a slow one's.** A skipped slot sends no batch, so that node is relieved, and the others send no more batches than before. Nothing is planned or announced, so nothing oscillates:
   the node's delay is a mean over a second, and its share returns as that falls. By calculation, one gap makes the mean wait 1.1 ms longer than four even slots would.
 - **No query skips the slots.** One that has missed its slot is transferred to the peer whose slot decides it soonest. The coordinator tells the gateway, which then expects rejections from that peer.
+  A rejection that overtakes this notice is ignored, and its query gets a provisional refusal at the deadline instead.
 - **Small consortia keep their rules.** With the doubled weight and the earlier stall reports, 40 members sent 5% more frames and 7% more bytes, for no more verdicts.
 
-The choice of owners with its two thresholds, the budgets for extra batches and for announcements, the learned grace time and the longest wait for a slot are deleted.
+The choice of owners with its two thresholds, the budgets for extra batches and for announcements, the learned grace time and the longest wait for a slot are deleted. The named constants did not fall: four went, and six came.
+No other rule was tested for removal.
 
 ## Tried without a gain
 

@@ -63,6 +63,23 @@ fn an_aggregator_gets_its_share_back_after_a_pause() {
     }
 }
 
+#[test]
+fn a_query_that_misses_its_slot_gets_its_verdict_from_a_peer() {
+    let mut load = create_load();
+    load.delays.jitter = 6 * MILLISECOND;
+    let results = run_seeds(&load, 0..2).unwrap();
+    let queries = results.iter().flat_map(|result| &result.queries);
+    let moved_count = queries.filter(|query| query.attempts.is_taken_over).count() as u64;
+    let takeover_count: u64 = (results.iter())
+        .map(|result| result.statistics.takeover_count)
+        .sum();
+    assert!(
+        moved_count > takeover_count + 20,
+        "{moved_count} queries have moved, {takeover_count} of them in takeovers"
+    );
+    assert_eq!(count_losses(&results), 0);
+}
+
 /// Release 0.7.0 loses several percent, because queues cause fan-outs (journal/design/slow-aggregators.md).
 #[test]
 fn a_large_consortium_on_slow_interfaces_loses_few_queries() {

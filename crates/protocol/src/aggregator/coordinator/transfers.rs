@@ -17,12 +17,10 @@ impl Coordinator {
         now: Micros,
         outbox: &mut Outbox,
     ) -> Option<MemberQuery> {
+        // A retry joins a query in flight, with which it would otherwise compete.
+        let is_movable = !query.submit.is_retry_only && !self.proposer.has_query(query.get_key());
         let is_late = (query.submit.batch_at).is_some_and(|time| time <= self.batch_timer.sent_at);
-        let Some(schedule) = self
-            .rotation
-            .schedule
-            .filter(|_| is_late && !query.submit.is_retry_only)
-        else {
+        let Some(schedule) = self.rotation.schedule.filter(|_| is_late && is_movable) else {
             return Some(query);
         };
         let (local, cut_off) = (self.position.aggregator, query.submit.cut_off);
@@ -71,9 +69,12 @@ impl Coordinator {
         now: Now,
         outbox: &mut Outbox,
     ) {
-        let Some(clock_offset) = self.rotation.get_clock_offset(sender) else {
-            return;
-        };
+        let sent_at = now
+            .monotonic
+            .wrapping_sub(self.peers.get_one_way_time(sender));
+        // This message's own offset includes its queues, and would postpone the cut-offs.
+        let clock_offset = (self.rotation.get_clock_offset(sender))
+            .unwrap_or(sent_at.wrapping_sub(transfer.sent_at) as i64);
         for mut query in transfer.queries {
             let submit = &mut query.submit;
             submit.cut_off = submit.cut_off.saturating_add_signed(clock_offset);
