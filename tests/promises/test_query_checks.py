@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from promise_check.__main__ import add_faults
 from promise_check.check_sets import find_isolated_members
 from promise_check.history import (
     NO_RESPONSE,
@@ -331,6 +332,27 @@ def test_differencing_combines_several_sums_and_the_own_level():
 def test_may_include_expired_must_match_coverage(builder, covered, value):
     builder.add_verdict(20, 0, covered=covered, may_include_expired=value)
     assert builder.list_broken_rules() == {"wrong_may_include_expired"}
+
+
+@pytest.mark.parametrize(
+    ("times_s", "covered", "value", "is_valid"),
+    [
+        ([20, 40], [], True, True),
+        ([20], [], None, True),
+        ([20], [2], None, False),
+        ([12], [], True, False),
+        ([40], [], True, False),
+    ],
+)
+def test_time_lag_allows_may_include_expired_only_for_its_ids(
+    builder, tmp_path, times_s, covered, value, is_valid
+):
+    faults_path = tmp_path / "faults.json"
+    faults_path.write_text('[{"start_s": 15, "confirmed_s": 30}]')
+    add_faults(builder.history, faults_path)
+    for time_s in times_s:
+        builder.add_verdict(time_s, 0, covered=covered, key="query", may_include_expired=value)
+    assert builder.list_broken_rules() == (set() if is_valid else {"wrong_may_include_expired"})
 
 
 def test_honest_members_must_not_appear_to_tamper(builder):

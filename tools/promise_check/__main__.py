@@ -69,6 +69,8 @@ def add_faults(history: History, path: Path) -> None:
                 key: fault.get(key, False) for key in ("has_wrong_clocks", "expects_consistency")
             }
             history.phases.append(Phase(fault["name"], fault["start_s"], **flags))
+        if "confirmed_s" in fault:
+            history.lag_periods_s.append((fault["start_s"], fault["confirmed_s"]))
         for node in fault.get("stopped", []):
             history.downtimes.append(Downtime(node, fault["start_s"], fault["end_s"]))
         for node in fault.get("paused", []):

@@ -80,8 +80,11 @@ def classify_sums(setup: Setup, score_sum: int, flagged_by: int) -> str:
     return "suspicious" if flagged_by else "clear"
 
 
-def find_broken_rule(setup: Setup, exchange: Exchange) -> str | None:
-    """Checks the body of a query response with status 200."""
+def find_broken_rule(setup: Setup, exchange: Exchange, may_lag: bool) -> str | None:
+    """Checks the body of a query response with status 200.
+
+    `may_lag` is whether a member's time may have lagged when the query was scored.
+    """
     document = exchange.parse_body()
     if not exchange.key.startswith(PAYMENT_PREFIX) and document.get("query_id") != exchange.key:
         return "wrong_query_id"
@@ -104,7 +107,8 @@ def find_broken_rule(setup: Setup, exchange: Exchange) -> str | None:
     if not document["final"] or len(results) != len(exchange.identifiers):
         return "malformed_verdict"
     has_covered_member = document["responders"] < members_counted
-    if document.get("may_include_expired") != (True if has_covered_member else None):
+    allowed_flags = {True if has_covered_member else None} | ({True} if may_lag else set())
+    if document.get("may_include_expired") not in allowed_flags:
         return "wrong_may_include_expired"
     for result in results:
         if "tampered" in result:
@@ -219,6 +223,13 @@ def check_rejected_ids(history: History, findings: Findings) -> None:
 
 
 def check_responses(history: History, findings: Findings) -> None:
+    # A retry repeats the flag after the confirmation too.
+    lagging_keys = {
+        (exchange.member, exchange.key)
+        for start_s, end_s in history.lag_periods_s
+        for exchange in history.exchanges
+        if exchange.sent_s <= end_s and start_s <= exchange.received_s
+    }
     for exchange in history.exchanges:
         outcome = exchange.get_outcome()
         findings.counts[f"{exchange.operation}.{outcome}"] += 1
@@ -226,7 +237,8 @@ def check_responses(history: History, findings: Findings) -> None:
             findings.add_violation("API", "undocumented_response", exchange.sent_s, exchange)
             continue
         is_answer = exchange.operation == "query" and exchange.status == 200
-        if is_answer and (rule := find_broken_rule(history.setup, exchange)):
+        may_lag = (exchange.member, exchange.key) in lagging_keys
+        if is_answer and (rule := find_broken_rule(history.setup, exchange, may_lag)):
             findings.add_violation("P1", rule, exchange.sent_s, exchange)
 
 

@@ -233,6 +233,8 @@ class History:
     stalls: list[Stall] = field(default_factory=list)
     phases: list[Phase] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
+    # The start and end of each period in which members' times may lag. Only `--faults` gives them.
+    lag_periods_s: list[tuple[float, float]] = field(default_factory=list)
 
     def find_phase(self, time_s: float) -> Phase:
         started = (phase for phase in self.phases if phase.start_s <= time_s)
