@@ -512,8 +512,12 @@ mod tests {
             (true, NOW_MS - 60_000, false),
             (false, NOW_MS, false),
         ] {
-            let mut saved = create_saved(NOW_MS - 100 * HOUR_MS);
-            saved.aggregator_starts.take_if(|_| is_inherited);
+            // Release 0.4.0 lacked the field. An empty one must not be read as absent.
+            let mut file = serde_json::to_value(create_saved(NOW_MS - 100 * HOUR_MS)).unwrap();
+            if is_inherited {
+                file.as_object_mut().unwrap().remove("aggregator_starts");
+            }
+            let saved = serde_json::from_value(file).unwrap();
             let mut evidence = create_evidence(NOW_MS);
             evidence.clocks.as_mut().unwrap().local_ms = local_ms;
             let mut clock = MemberClock::from_saved(saved, Some("boot-2"), 0);

@@ -4,7 +4,7 @@ mod attempts;
 mod covers;
 mod refusals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools as _;
@@ -191,6 +191,8 @@ impl Register {
 pub struct Checker {
     fixture: Arc<Fixture>,
     responses: BTreeMap<(usize, Nonce), Levels>,
+    /// The keys of `responses` whose member said that its time lags.
+    pub(crate) lagging_responses: BTreeSet<(usize, Nonce)>,
     registers: BTreeMap<QueryKey, Register>,
     pub(crate) attempts: AttemptLog,
     /// The counts so far.
@@ -203,6 +205,7 @@ impl Checker {
         Self {
             fixture,
             responses: BTreeMap::new(),
+            lagging_responses: BTreeSet::new(),
             registers: BTreeMap::new(),
             attempts: AttemptLog::default(),
             statistics: Statistics::default(),
@@ -405,7 +408,8 @@ impl Checker {
                     counts: *counts,
                     may_use_former_report_age: false,
                     may_include_expired: (value.basis.scoring.as_ref()).is_some_and(|scoring| {
-                        scoring.is_time_lagging
+                        let mut live = scoring.answered.iter().zip(scoring.nonces.iter().copied());
+                        live.any(|response| self.lagging_responses.contains(&response))
                             || (counts.counted > counts.live
                                 && scoring.format == SumFormat::WithFlags)
                     }),

@@ -106,6 +106,16 @@ impl Cluster {
             };
             frame.message = message;
         }
+        // No simulated member's time lags, so only an altered frame has the bit.
+        if let Message::Member(MemberMessage::BatchReply {
+            reply: BatchReply::Scores(scores),
+            ..
+        }) = &frame.message
+            && let NodeId::Member { member, .. } = frame.sender
+            && scores.is_time_lagging
+        {
+            (self.checker.lagging_responses).insert((member.0.into(), scores.nonce));
+        }
         self.network.send_frame(frame);
     }
 
