@@ -68,12 +68,14 @@ impl Store {
             report_count: event.report_count,
             report_tags: Vec::from_iter(event.report_ids.iter().map(|id| key.compute_tag(id))),
         };
+        let reading = self.inner.node.read_time();
         let request = AuditRequest {
             request_id: NEXT_REQUEST_ID.fetch_add(1, Ordering::Relaxed),
             // If the disks of a store that is behind differ, the write's own error gives the remedy.
             precedes_write: precedes_write(event.action) && !is_behind,
-            // A command has the earliest possible time. `i64::MAX` is no timestamp, and shows as none.
-            unix_time_ms: (self.inner.node.read_time().doubt).map(|times| times.latest_ms),
+            // A command has the leader's earliest possible time, and its doubt can outlast this node's.
+            // `i64::MAX` is no timestamp, and shows as none.
+            unix_time_ms: (reading.doubt.map(|times| times.latest_ms)).or(reading.expiry_ms),
             record,
         };
         let operation = Operation::AuditRequest(Box::new(request));

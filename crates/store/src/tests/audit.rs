@@ -311,6 +311,22 @@ async fn entry_is_not_backdated_while_the_time_is_in_doubt() {
 }
 
 #[apply(simulated_test)]
+async fn entry_is_not_backdated_before_a_confirmation_reaches_the_leader() {
+    const NOW_MS: i64 = 1_900_000_000_000;
+    const LAGGING_MS: i64 = NOW_MS - 7_200_000;
+    let group = Group::start(3).await;
+    let leader = group.find_leader().await;
+    for (_, store) in group.list_running() {
+        super::clock_errors::set_time_in_doubt(store, Some(LAGGING_MS), LAGGING_MS..=NOW_MS);
+    }
+    let follower = group.get_store((leader + 1) % 3);
+    super::clock_errors::set_time(follower, NOW_MS);
+    record_event(follower, AuditAction::Read).await.unwrap();
+    let time = list_entries(follower).await.pop().unwrap().time;
+    assert_eq!(time.map(|time| time.as_millisecond()), Some(NOW_MS));
+}
+
+#[apply(simulated_test)]
 async fn withdrawal_at_a_store_that_is_behind_is_provisional_although_the_time_lags() {
     let mut member = Member::start(1).await;
     (set_approval(member.group.get_store(0), ApprovalAction::Export, FUTURE_S).await).unwrap();

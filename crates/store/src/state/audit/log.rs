@@ -47,7 +47,7 @@ pub(crate) struct AuditRequest {
     pub request_id: u64,
     /// Whether the entry precedes a write that [write copies](crate::replication::write_copies) keep.
     pub precedes_write: bool,
-    /// Only a write copy has it, or a request while the time is in doubt. Otherwise the entry gets the time of its command.
+    /// The latest possible time at the requesting node. Without one, the entry gets the time of its command.
     pub unix_time_ms: Option<i64>,
     pub record: AuditRecord,
 }
