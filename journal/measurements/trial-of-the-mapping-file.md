@@ -24,6 +24,9 @@ and queried every identifier that had to be flagged or clear. After reading the 
 These held: identifiers and statuses under `customer`, `notes`, `name` and `comment`, also first in row 1,501; a late key in a stream; a read-only directory; a mapping with CRLF or a byte-order mark;
 `--changes-since` with and without `row_key`.
 
+After the fixes, 22 of the files were imported and queried again. 19 gave the right flags. The other three flagged nothing wrong, and need an edit that was not made: of the `TRL` record, the empty status and the second section.
+A suspension of 0.7.0 on a converted LEI and on an account at Caixa [now outlasts the upgrade](../bugs/second-forms-of-identifiers.md) of a real cluster.
+
 **Left as it is.** Salesforce's five footer lines are rejected with a cause about line breaks, and a `TRL` record rejects the row before it. An empty role means `suspect`. A section's title is not noticed if it is a comment,
 and only rejected if it has neither an empty line above it nor a header below it. `Amount (€)` is not compared with the currency.
 
