@@ -65,6 +65,21 @@ One run of `--example admission LOAD --first-seed 2000` after the constants were
 
 The new controller wins the first rows. **It is worse on a few shared cores, at one saturated gateway, and just past the capacity.** A step misses its target of .999 with either.
 
+After a change of routing, the patch failed four tests of `timing.rs` that the window passes: both of the high load, packet loss, and the isolated coordinator. Only one had many refusals, 0.7% at 45,000 queries/s.
+The window failed the overload with retries there, which the patch passes. Both results may depend on the seeds.
+
+## On real processes
+
+An independent tester, a model, alternated release 0.7.0 and the patch three times on 32 quiet cores. The patch's build also had that change of routing, so no difference is the controller's alone.
+
+| workload | verdict fractions of 0.7.0 | of the patch |
+|---|---|---|
+| `slow-by-design` | .18, .18, .14 | .998, .996, 1.0, without `overloaded` |
+| `stragglers` | .62, .88, .17 | .85, .92, .92, without `overloaded` |
+| `wide` | .25, .19, .37; under 600 late | .37, .16, .34; 4,100 to 8,100 late |
+| `steady` at 38,000/s | .68, .82, .93 | .87, .95, .87 |
+| at 80,000/s | .31, .45, .34 | .32, .34, .40 |
+
 ## Why it is not in use
 
 An independent reviewer, a model, ported the controller to Python and found a new lock-out. Starting a limit needs a rising wait above 25 ms, but keeping one needs only the target. The target rises as the share falls,
@@ -92,4 +107,4 @@ It must not end the limit of a real overload, whose wait is constant too. The re
 - An overload that begins at once leaves hardly any verdict for half a second, and some runs with retries stay under 90% of the best rate.
 - A few shared cores oscillate at twice their capacity, since they go from no wait to no verdict within a few percent of the rate. The window grew more slowly there; a lower probe gain on saturated cores is untried.
 - A gateway holds its own thread's wait at the target, which leaves about a tenth of that thread unused. A higher target for that wait is untried.
-- Shares are equal by gateway, and converge within seconds. Nothing was tuned on real processes.
+- Shares are equal by gateway, and converge within seconds.
