@@ -43,6 +43,17 @@ None of 578,512 sums was wrong, apart from the known late expiry under a cover. 
 7,417 verdicts were given while every member lagged, 4,820 of them with a covered member. Without other faults, every node was ready 6 to 7 s after the start, and IDs from up to 4 s after it got 410.
 With a gap of over a day, no verdict came before the first confirmation, saves worked, and opening a dispute got 503.
 
+Three later histories, the last two with five aggregators:
+
+| history | requests | verdicts | repeated final answers | violations |
+|---|---|---|---|---|
+| a committee is added, with a spread member, while committees lose their logs | 18,553 | 3,880 | 2,466 | none |
+| cuts of 10 minutes and almost a day, with one wrong clock at a time | 27,094 | 8,555 | 3,705 | none |
+| 2 homes with slots and 56,097 further verdicts; every node stops or loses unsynced writes | 26,282 | 6,297 | 3,317 | one read's audit entry, as above; 9 entries that were 13 s early |
+
+Those 9 entries are from a node that had lost the aggregators. It then uses its observed time, which two short cuts had left behind by less than the 30 s within which clocks agree.
+The further queries of that history got 1,739 responses with 410. Their simpler checker cannot tell the documented ones after a reboot from others, so they are unchecked.
+
 ## Finds
 
 1. **A confirmation backdated audit entries** by the gap, for about a second, in four of five histories. A node put its own time into an entry only while it was in doubt.
