@@ -15,8 +15,14 @@ That reading came after the step, so the bound was 5 s too low. The sibling had 
 
 **The first fix was incomplete.** One of 400 fresh schedules still failed: the witness had reported its range before the step, and the other node returned after it. A node now raises its reported range for as long as another has not reported.
 
-**Cost.** If a loss comes within 61 s of a step back, new IDs are refused until the clock has passed its former reading plus 61 s.
+**So was the second.** An independent reviewer, a model, saw by reading that only a former reading inside the suspect range raised the report. A trace confirmed it: a step back of 86 s, 70 s after the loss, gave a second answer.
+Now any step back raises a report that still waits for another node's, at most to the end of its range.
+The reviewer proposed to count later ranges at every reading. By my reading, one past excursion of the clocks into the future would then cancel the exemption for every loss until that date, so they count only at the step.
+
+**Cost.** If a loss comes within 61 s of a step back, new IDs are refused until the clock has passed its former reading plus 61 s. After a later step, they are refused at most to the end of the suspect range.
 
 **What remains.** If every node of the member starts after the step, without a current record, none is a witness. A witness also comes too late if it hears the other node's report before it reads the lower clock. By my reading the ID can then still get a second answer, like the other [limits](../design/lost-decision-logs.md#limits) of lost logs; neither case was run.
+Nor was a clock that goes back in many steps of at most 1 s each, which a witness takes for drift.
 
-**Tests.** `node_that_loses_its_record_while_the_clocks_step_back_exempts_no_id_that_it_had_used`, `node_that_returns_empty_after_a_loss_and_a_later_step_back_exempts_no_id_that_it_had_used`.
+**Tests.** `node_that_loses_its_record_while_the_clocks_step_back_exempts_no_id_that_it_had_used`, `node_that_returns_empty_after_a_loss_and_a_later_step_back_exempts_no_id_that_it_had_used`,
+`node_that_returns_empty_after_a_step_back_from_beyond_the_suspect_range_exempts_no_used_id`.

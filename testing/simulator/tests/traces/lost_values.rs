@@ -540,19 +540,31 @@ fn node_that_loses_its_record_while_the_clocks_step_back_exempts_no_id_that_it_h
 
 #[test]
 fn node_that_returns_empty_after_a_loss_and_a_later_step_back_exempts_no_id_that_it_had_used() {
+    assert_step_back_after_loss_exempts_no_used_id(4 * SECOND, -20_000);
+}
+
+#[test]
+fn node_that_returns_empty_after_a_step_back_from_beyond_the_suspect_range_exempts_no_used_id() {
+    assert_step_back_after_loss_exempts_no_used_id(70 * SECOND, -86_000);
+}
+
+/// Sets the clocks to `offset_ms` at `delay` after a loss, and then starts the gateway without its record.
+fn assert_step_back_after_loss_exempts_no_used_id(delay: Micros, offset_ms: i64) {
     let mut cluster = start_system(1);
     let request = Request::new(QUERIER.0, cluster.get_unix_ms() + MAX_FUTURE_MS - 1000, 0);
     get_sums(run_request(&mut cluster, request));
     let gateway = cluster.list_member_nodes(QUERIER)[0];
     cluster.crash_node_unchecked(gateway, Replaced);
     restart_together(&mut cluster, &A[..3], Replaced);
-    cluster.run_for(4 * SECOND);
+    cluster.run_for(delay);
 
-    set_clocks(&mut cluster, -20_000);
+    set_clocks(&mut cluster, offset_ms);
     cluster.start_node(gateway);
     assert_no_second_value(&mut cluster, request, 45 * SECOND);
     cluster.run_for(EXPIRY_TIME);
     let expired = Outcome::Rejected(Rejection::Expired);
     assert_eq!(run_request(&mut cluster, request), expired);
-    decide_request(&mut cluster, QUERIER);
+    let unix_ms = cluster.get_unix_ms().saturating_add_signed(offset_ms);
+    let new_request = Request::new(QUERIER.0, unix_ms, 1);
+    get_sums(run_request(&mut cluster, new_request));
 }

@@ -408,13 +408,16 @@ impl LogCheck {
         now: Micros,
     ) -> Vec<(u8, bool)> {
         self.read_at = now;
-        self.used.observe_clock(unix_ms, now);
+        let is_step_back = self.used.observe_clock(unix_ms, now);
         // A node that has yet to report its unused timestamps may do so by a clock that has stepped back.
         for log in self.committees.values_mut() {
             if log.unused_timestamps.len() < self.node_count
                 && let Some(unused) = log.unused_timestamps.get_mut(&self.node)
             {
-                unused.start = unused.start.max(self.used.get_earlier_end_ms(unused.end));
+                // The reading before the step may be above `unused.end`. Such a range does not count for later losses.
+                let limit_ms = if is_step_back { u64::MAX } else { unused.end };
+                let earlier_end_ms = self.used.get_earlier_end_ms(limit_ms).min(unused.end);
+                unused.start = unused.start.max(earlier_end_ms);
             }
         }
         if self.own_ids.observe_clock(unix_ms, retention_ms, now) {

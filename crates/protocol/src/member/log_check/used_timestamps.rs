@@ -58,8 +58,8 @@ impl UsedTimestamps {
         (ranges.rfind(|range| range.start < limit_ms)).map_or(0, |range| range.end)
     }
 
-    /// Takes the committee's clock, while a majority is heard.
-    pub fn observe_clock(&mut self, unix_ms: u64, now: Micros) {
+    /// Takes the committee's clock, while a majority is heard. Returns whether it has stepped back.
+    pub fn observe_clock(&mut self, unix_ms: u64, now: Micros) -> bool {
         let last = Reading {
             unix_ms,
             read_at: now,
@@ -70,8 +70,9 @@ impl UsedTimestamps {
             stepped_at: now,
         });
         let expected_ms = readings.last.get_unix_ms(now);
+        let is_step_back = expected_ms > unix_ms.saturating_add(MAX_DRIFT_MS);
         // A sibling that now starts without its record bounds its earlier IDs by the lower reading.
-        if expected_ms > unix_ms.saturating_add(MAX_DRIFT_MS) {
+        if is_step_back {
             (self.earlier).insert_range(expected_ms..expected_ms.saturating_add(MARGIN_MS));
         }
         if expected_ms.abs_diff(unix_ms) > MAX_DRIFT_MS {
@@ -82,6 +83,7 @@ impl UsedTimestamps {
             readings.lowest = last;
         }
         self.readings = Some(Readings { last, ..readings });
+        is_step_back
     }
 
     pub fn observe_opening(&mut self, timestamp_ms: u64) {
