@@ -66,3 +66,7 @@ A batch took 280 requests on average, and often 400, because the coordinator ask
 
 The mean is 1.8 batches in 20 ms. My reading of three such episodes: one fan-out delays its coordinator's heartbeats, its peers take over with batches of their own, and those delay their heartbeats.
 Accepts and shares wait in the same queues, for longer than the cut-off allows. The trace's own start caused the worst episode, with a quarter of the traced losses.
+
+## What is left without the bursts?
+
+**Question.** With home committees, and without the feedback between suspicions and batches, what does national.toml lose at full size, and where? It is also the first use of the product's own trace across machines.
