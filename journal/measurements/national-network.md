@@ -70,3 +70,7 @@ Accepts and shares wait in the same queues, for longer than the cut-off allows. 
 ## What is left without the bursts?
 
 **Question.** With home committees, and without the feedback between suspicions and batches, what does national.toml lose at full size, and where? It is also the first use of the product's own trace across machines.
+
+## Against release 0.7.0
+
+**Question.** What do home committees, the admission fix and the routing changes gain together on national.toml, in runs that alternate with release 0.7.0 on the same machines?
