@@ -104,10 +104,13 @@ fn staged_members_query_without_counting_and_are_activated_together() {
     }
     let review = operators.run_command("nobody", "manifest draft --activate new-a,new-b,new-c");
     assert!(review.contains("new cohort new-a+new-b+new-c"), "{review}");
+    // The newcomers have not declared that they share flag details.
+    let warnings = Vec::from_iter(review.lines().filter(|line| line.contains("warning")));
     assert!(
-        !review.contains("warning") && !review.contains("approv"),
+        matches!(warnings[..], [warning] if warning.contains("ends flag details for every member")),
         "{review}"
     );
+    assert!(!review.contains("approv"), "{review}");
 
     // The tables that it published while it was staged cover a member that is down at its activation.
     api.wait_for_holder_count("new-c-0", 6);
