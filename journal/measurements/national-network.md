@@ -76,48 +76,48 @@ Accepts and shares wait in the same queues, for longer than the cut-off allows. 
 New machines in the same layout ran national.toml for 40 s with the seed 8103, 20 million identifiers, ten members down, and the burst on one identifier. The build is a predecessor of 3b0bdd8e, which still dropped its slots while idle.
 **One run: .9867 verdicts, .79 complete, recall .986, a median of 163 ms and a p99 of 195,** without a violation. 0.5% of the answers were late. A query took 3,085 µs of CPU time and 60 kB.
 
-The limit counts the measured least delays of the links and the workload's scoring delays ([method](../design/hop-trace.md)). The three columns of machines are over each machine's mean.
+The [hop trace](../design/hop-trace.md) computes the limit from the links' least delays and the workload's scoring delays. The three columns of machines are over each machine's mean.
 
-| mean ms | limit | typical | slowest 1% | incomplete | lost | median machine | 90% | last | which is |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| all | 102.4 | 162.3 | 207.8 | 174.2 | 204.2 | 159.2 | 165.0 | 195.4 | node31 |
-| client and HTTP |  | 3.1 | 29.1 | 3.5 | 24.9 | 2.8 | 4.4 | 29.0 | node31 |
-| forwarding to a sibling and back |  | 1.6 | 6.0 | 1.8 | 6.8 | 1.6 | 2.3 | 5.8 | node33 |
-| evaluation | 24.3 | 33.3 | 42.6 | 40.7 | 55.0 | 30.8 | 39.4 | 93.1 | node31 |
-| 1 tick, blinding, wait for a hedge |  | 5.8 | 9.0 | 9.3 | 13.9 | 2.8 | 8.9 | 13.7 | node35 |
-| 1 link | 12.1 | 12.5 | 12.8 | 13.1 | 11.8 | 12.1 | 15.5 | 15.7 | node4 |
-| 1 arrival wait |  | 1.7 | 3.4 | 2.9 | 9.7 | 1.8 | 6.8 | 7.4 | node12 |
-| 2 OPRF server |  | 0.7 | 1.0 | 1.0 | 2.1 | 0.7 | 1.9 | 2.1 | node8 |
-| 2 link | 12.1 | 12.5 | 12.8 | 13.1 | 11.8 | 12.5 | 13.3 | 15.2 | node35 |
-| 2 arrival wait |  | 1.4 | 3.2 | 2.1 | 7.4 | 1.4 | 2.5 | 4.8 | node114 |
-| 2 finalizing |  | 0.2 | 0.3 | 0.3 | 0.5 | 0.1 | 0.3 | 0.8 | node122 |
-| collection | 55.2 | 95.4 | 97.1 | 97.2 | 103.4 | 93.0 | 97.6 | 101.1 | node8 |
-| 3 sealing, earlier coordinators |  | 0.1 | 0.1 | 0.2 | 0.3 | 0.0 | 0.1 | 3.0 | node97 |
-| 3 link | 5.5 | 11.2 | 11.4 | 12.2 | 12.5 | 11.0 | 14.0 | 14.1 | node19 |
-| 3 arrival wait |  | 1.1 | 1.9 | 1.9 | 4.5 | 1.0 | 2.9 | 4.2 | node8 |
-| 4 wait for a batch |  | 9.8 | 13.7 | 14.0 | 15.4 | 9.1 | 12.1 | 16.1 | node16 |
-| 4-5 until the last answer | 49.8 | 72.5 | 65.6 | 64.0 | 64.6 | 70.0 | 72.5 | 72.8 | node8 |
-| 4 wait before asking |  | 33.0 | 23.2 | 24.2 | 15.5 | 28.4 | 32.6 | 34.5 | node18 |
-| 4 link | 15.4 | 13.7 | 13.9 | 13.3 | 15.0 | 13.4 | 15.8 | 17.5 | node44 |
-| 4 arrival wait |  | 2.6 | 3.5 | 3.2 | 9.2 | 2.2 | 5.5 | 23.1 | node31 |
-| 5 scoring, with its delay | 18.9 | 8.4 | 6.3 | 7.4 | 5.9 | 8.2 | 11.5 | 16.5 | node75 |
-| 5 link | 15.4 | 13.7 | 13.9 | 13.3 | 15.0 | 13.7 | 15.1 | 16.4 | node12 |
-| 5 arrival wait |  | 1.4 | 4.2 | 2.7 | 8.6 | 1.5 | 4.9 | 6.6 | node8 |
-| 5 decoding, wait for the cut-off |  | 0.7 | 2.4 | 4.3 | 1.5 | 1.4 | 2.9 | 3.1 | node0 |
-| opening | 23.0 | 29.0 | 33.3 | 31.0 | 35.8 | 30.4 | 32.8 | 53.5 | node31 |
-| 6 wait for promises |  | 0.2 | 0.2 | 0.1 | 0.3 | 0.2 | 0.2 | 0.4 | node8 |
-| 6 link | 9.7 | 11.1 | 11.4 | 11.9 | 11.2 | 11.6 | 15.6 | 16.1 | node15 |
-| 6 arrival wait |  | 2.0 | 3.5 | 2.7 | 4.6 | 2.3 | 3.4 | 4.0 | node12 |
-| 7 vote, sync, wait for a frame |  | 2.4 | 3.2 | 2.6 | 4.0 | 2.5 | 4.3 | 4.6 | node0 |
-| 7 link | 13.3 | 11.9 | 12.2 | 12.0 | 12.4 | 12.3 | 14.5 | 14.7 | node83 |
-| 7 arrival wait |  | 1.3 | 2.9 | 1.7 | 3.3 | 1.4 | 2.1 | 17.7 | node31 |
-| from the batch to k members |  | 38.8 | 41.8 | 42.1 | 47.3 | 39.4 | 43.6 | 48.1 | node8 |
-| from the batch to the cut-off |  | 88.0 | 70.2 | 69.4 | 48.5 | 92.8 | 100.6 | 102.6 | node11 |
-| % forwarded |  | 60.6 | 67.9 | 59.2 | 59.9 | 68.7 | 87.7 | 100.0 | node125 |
-| % with several coordinators |  | 0.4 | 8.2 | 3.4 | 16.2 | 0.6 | 4.5 | 7.4 | node8 |
-| % closed at the cut-off |  | 5.0 | 62.2 | 72.6 | 78.0 | 15.5 | 51.7 | 62.0 | node12 |
-| % whose last answer is a cover |  | 67.1 | 54.5 | 52.6 | 41.6 | 62.4 | 65.6 | 66.6 | node5 |
-| sampled queries |  | 10848 | 1085 | 22785 | 1403 |  |  |  |  |
+| mean ms | limit | typical | slowest 1% | incomplete | lost | median machine | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| all | 102.4 | 162.3 | 207.8 | 174.2 | 204.2 | 159.2 | 165.0 | 195.4 |
+| client and HTTP |  | 3.1 | 29.1 | 3.5 | 24.9 | 2.8 | 4.4 | 29.0 |
+| forwarding to a sibling and back |  | 1.6 | 6.0 | 1.8 | 6.8 | 1.6 | 2.3 | 5.8 |
+| evaluation | 24.3 | 33.3 | 42.6 | 40.7 | 55.0 | 30.8 | 39.4 | 93.1 |
+| 1 tick, blinding, wait for a hedge |  | 5.8 | 9.0 | 9.3 | 13.9 | 2.8 | 8.9 | 13.7 |
+| 1 link | 12.1 | 12.5 | 12.8 | 13.1 | 11.8 | 12.1 | 15.5 | 15.7 |
+| 1 arrival wait |  | 1.7 | 3.4 | 2.9 | 9.7 | 1.8 | 6.8 | 7.4 |
+| 2 OPRF server |  | 0.7 | 1.0 | 1.0 | 2.1 | 0.7 | 1.9 | 2.1 |
+| 2 link | 12.1 | 12.5 | 12.8 | 13.1 | 11.8 | 12.5 | 13.3 | 15.2 |
+| 2 arrival wait |  | 1.4 | 3.2 | 2.1 | 7.4 | 1.4 | 2.5 | 4.8 |
+| 2 finalizing |  | 0.2 | 0.3 | 0.3 | 0.5 | 0.1 | 0.3 | 0.8 |
+| collection | 55.2 | 95.4 | 97.1 | 97.2 | 103.4 | 93.0 | 97.6 | 101.1 |
+| 3 sealing, earlier coordinators |  | 0.1 | 0.1 | 0.2 | 0.3 | 0.0 | 0.1 | 3.0 |
+| 3 link | 5.5 | 11.2 | 11.4 | 12.2 | 12.5 | 11.0 | 14.0 | 14.1 |
+| 3 arrival wait |  | 1.1 | 1.9 | 1.9 | 4.5 | 1.0 | 2.9 | 4.2 |
+| 4 wait for a batch |  | 9.8 | 13.7 | 14.0 | 15.4 | 9.1 | 12.1 | 16.1 |
+| 4-5 until the last answer | 49.8 | 72.5 | 65.6 | 64.0 | 64.6 | 70.0 | 72.5 | 72.8 |
+| 4 wait before asking |  | 33.0 | 23.2 | 24.2 | 15.5 | 28.4 | 32.6 | 34.5 |
+| 4 link | 15.4 | 13.7 | 13.9 | 13.3 | 15.0 | 13.4 | 15.8 | 17.5 |
+| 4 arrival wait |  | 2.6 | 3.5 | 3.2 | 9.2 | 2.2 | 5.5 | 23.1 |
+| 5 scoring, with its delay | 18.9 | 8.4 | 6.3 | 7.4 | 5.9 | 8.2 | 11.5 | 16.5 |
+| 5 link | 15.4 | 13.7 | 13.9 | 13.3 | 15.0 | 13.7 | 15.1 | 16.4 |
+| 5 arrival wait |  | 1.4 | 4.2 | 2.7 | 8.6 | 1.5 | 4.9 | 6.6 |
+| 5 decoding, wait for the cut-off |  | 0.7 | 2.4 | 4.3 | 1.5 | 1.4 | 2.9 | 3.1 |
+| opening | 23.0 | 29.0 | 33.3 | 31.0 | 35.8 | 30.4 | 32.8 | 53.5 |
+| 6 wait for promises |  | 0.2 | 0.2 | 0.1 | 0.3 | 0.2 | 0.2 | 0.4 |
+| 6 link | 9.7 | 11.1 | 11.4 | 11.9 | 11.2 | 11.6 | 15.6 | 16.1 |
+| 6 arrival wait |  | 2.0 | 3.5 | 2.7 | 4.6 | 2.3 | 3.4 | 4.0 |
+| 7 vote, sync, wait for a frame |  | 2.4 | 3.2 | 2.6 | 4.0 | 2.5 | 4.3 | 4.6 |
+| 7 link | 13.3 | 11.9 | 12.2 | 12.0 | 12.4 | 12.3 | 14.5 | 14.7 |
+| 7 arrival wait |  | 1.3 | 2.9 | 1.7 | 3.3 | 1.4 | 2.1 | 17.7 |
+| from the batch to k members |  | 38.8 | 41.8 | 42.1 | 47.3 | 39.4 | 43.6 | 48.1 |
+| from the batch to the cut-off |  | 88.0 | 70.2 | 69.4 | 48.5 | 92.8 | 100.6 | 102.6 |
+| % forwarded |  | 60.6 | 67.9 | 59.2 | 59.9 | 68.7 | 87.7 | 100.0 |
+| % with several coordinators |  | 0.4 | 8.2 | 3.4 | 16.2 | 0.6 | 4.5 | 7.4 |
+| % closed at the cut-off |  | 5.0 | 62.2 | 72.6 | 78.0 | 15.5 | 51.7 | 62.0 |
+| % whose last answer is a cover |  | 67.1 | 54.5 | 52.6 | 41.6 | 62.4 | 65.6 | 66.6 |
+| sampled queries |  | 10848 | 1085 | 22785 | 1403 |  |  |  |
 
 | % of a machine's time | user | kernel | disk | stolen | idle | the node's busiest thread | the network's thread |
 |---|---|---|---|---|---|---|---|
@@ -166,7 +166,7 @@ The network thread was 80% busy, and the node's busiest thread 47%.
 A third set of machines ran national.toml for 30 s with the seed 8104, in three pairs, each with the new build first. That is 3af300a5 with six switches at their defaults. Each run started its nodes anew, and the same ten members were stopped once they were covered.
 Each build used its own load generator: one process for each member in 0.7.0, and one for each machine now.
 
-**These machines were heavily disturbed.** In four runs, the median aggregator had 12 to 23% stolen, the worst about 60%, and the median member machine 11 to 19%. Three of the four committees had two or three aggregators above 25%.
+**These machines were heavily disturbed.** In four runs, the median aggregator had 12 to 23% stolen, the worst about 60%, and the median member machine 11 to 19%. In the first, three of the four committees had two or three aggregators above 25%.
 
 | | 0.7.0 | new |
 |---|---|---|
@@ -180,6 +180,6 @@ Each build used its own load generator: one process for each member in 0.7.0, an
 
 I gave the machines back before I saw that the collector's files had exceeded the limit of a download. The second and third pairs therefore have only the start of their summary lines, and **their count of violations is unknown.**
 
-The new build loses 37 to 66% fewer queries in each pair, and is far from the target. Its losses follow the committees: 2 to 6% in the one with a single slow aggregator, and 20 to 75% at the coordinators of the others.
+The new build loses 36 to 66% fewer queries in each pair, and is far from the target. In its first run, the losses follow the committees: 2 to 6% in the one with a single slow aggregator, and 20 to 75% at the coordinators of the others.
 Half were batches that lacked k members at the cut-off. With homes, a member cannot leave a committee in which most aggregators are slow.
 The skeleton did not run beside these, so the best that these machines allow is not known. No alternating comparison on quiet machines exists yet.
