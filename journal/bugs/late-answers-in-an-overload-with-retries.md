@@ -11,7 +11,7 @@ The simulator at scale 4, on the test's seeds 0 to 3 and the fresh seeds 100 to 
 |---|---|---|
 | three steps (kept) | .00069 | 0 and 107 |
 | four steps | .00054 | 0 |
-| the longer of the last two steps, in a flood without a window | .00059 | 3 |
+| the longer of the last two steps, in a flood without a window | .00060 | 3 |
 | both | .00053 | none, but two fresh seeds have .0009 or more |
 | the longer step, and six steps | .00048 | 107 |
 
