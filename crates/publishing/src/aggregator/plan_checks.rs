@@ -5,6 +5,7 @@ use nilhaven_manifest::MemberId;
 use super::StandbyAggregator;
 use crate::inventory::VersionList;
 use crate::message::{MemberNodeId, RelayMessage};
+use crate::payload::PayloadId;
 use crate::timing::Micros;
 
 impl StandbyAggregator {
@@ -23,9 +24,24 @@ impl StandbyAggregator {
                 self.choices.insert(owner, choice);
                 self.has_new_choices = true;
             }
-            is_planned &= !self.is_version_missing(owner, &list, now);
+            is_planned &=
+                !self.is_version_missing(owner, &list, now) && !self.is_holder_omitted(owner, now);
         }
         (self.outbox).push_message(node, &RelayMessage::Planned(is_planned));
+    }
+
+    /// Returns whether the choice omits a node that lists an allowed version of `owner`. A version that the
+    /// starting node has can win against one that it lacks, before another holder's inventory lists it.
+    fn is_holder_omitted(&self, owner: MemberId, now: Micros) -> bool {
+        let Some(choice) = self.choices.get(&owner) else {
+            return false;
+        };
+        let is_allowed = |stamp| self.reads.get_lease_end(owner, stamp) > Some(now);
+        let nodes = self.inventories.list_holder_nodes(owner, &self.topology);
+        nodes.iter().any(|node| {
+            node.versions.iter().any(|&(stamp, _)| is_allowed(stamp))
+                && !node.has_version(PayloadId(choice.cover.version_id.0))
+        })
     }
 
     /// Returns whether `list` lacks an obtainable version that this or one of the next choices can use.
