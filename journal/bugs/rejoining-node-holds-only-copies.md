@@ -13,3 +13,5 @@ No remaining log had that witness. The manual describes this for the receiver of
 The simulation counts a disk with write copies as bad. That is narrower than the fault model, so this case has its own test.
 
 **Test.** `known_issue_intact_node_replaces_two_disks_that_are_lost_while_it_rejoins`.
+Its first version showed the issue with 1 of 24 seeds. The node could become a voter before the test delayed its syncs, and the save then timed out, as it must. A partition until the delay is set gave 17 of 100:
+the write could arrive in the node's first append, and be applied before its sync. The test now also waits for that append before it saves, and shows the issue with 200 of 200 seeds.

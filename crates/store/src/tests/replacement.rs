@@ -265,13 +265,28 @@ async fn known_issue_intact_node_replaces_two_disks_that_are_lost_while_it_rejoi
     let rejoining_node = (leader + 1) % 3;
     group.kill_node(rejoining_node);
     group.start_node(rejoining_node);
+    // Without the partition, the node can become a voter between two polls, and voters get no write copies.
+    group.set_partition(rejoining_node, true, true);
     let store = group.get_store(rejoining_node);
     wait_until("the node runs Raft", || {
         store.inner.node.get_replica().is_ok()
     })
     .await;
-    super::harness::get_process(store).set_sync_delay(std::time::Duration::from_secs(60));
+    super::harness::get_process(store).set_sync_delay(Duration::from_secs(60));
+    let get_last_log_id = || {
+        let replica = store.inner.node.get_replica().unwrap();
+        replica.storage.log.get_last_log_id()
+    };
+    let synced_log_id = get_last_log_id();
+    group.set_partition(rejoining_node, false, false);
+    // A node also applies unsynced entries, so the write must not be part of this first append.
+    wait_until("an append waits for its sync", || {
+        get_last_log_id() > synced_log_id
+    })
+    .await;
     save_with_retries(group.get_store(leader), create_reports(0..1)).await;
+    assert_eq!(store.get_status().role, Role::Joining);
+    assert!(count_copies(&group, rejoining_node) > 0);
     (group.witness).send_replace(group.get_store(leader).get_leader_witness());
 
     group.kill_all();
