@@ -73,3 +73,10 @@ Budgets were only read: the histories' members have budgets that they cannot spe
 | the simulator's checker | Weaker: it took the flag from the value under test, so a coordinator could set it without a cause. It now takes it from the members' replies. |
 | the clock tests in `nilhaven-time` | All remain. One no longer passed its clock through the file format, where an empty `aggregator_starts` must differ from an absent one. That is restored. |
 | `tools/promise_check` | It required the flag exactly with a covered member, which is wrong after a real cut of most machines. `--faults` can now name that period. Its own scenarios have no such cut, and keep the exact rule. |
+
+## Four more, on e391170e
+
+With new seeds: lost logs; an added committee with a spread member and slots; two power cuts; and an upgrade of 0.7.0 with an added committee. They had 74,794 requests, 247 faults and 21,609 verdicts.
+13,199 final answers were repeated, 932 of them across a routing entry and 492 across `confirm-time`. There was no wrong verdict and no second answer.
+
+**One check failed.** Two new IDs got 410 about 1 s after their node had restarted from an old disk, 38 s after a cut. That resembles a known issue, but its cause is not confirmed.
