@@ -80,3 +80,5 @@ With new seeds: lost logs; an added committee with a spread member and slots; tw
 13,199 final answers were repeated, 932 of them across a routing entry and 492 across `confirm-time`. There was no wrong verdict and no second answer.
 
 **One check failed.** Two new IDs got 410 about 1 s after their node had restarted from an old disk, 38 s after a cut. That resembles a known issue, but its cause is not confirmed.
+
+[A patch](../patches/history-recorder-with-homes.patch) has these additions to the recorder and checker that tested release 0.7.0.
